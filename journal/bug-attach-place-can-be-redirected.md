@@ -1,11 +1,20 @@
-# Open: attach place can be redirected
+# An attach place could be redirected
 
 **Found** on 0.3.0 by a tester, which was a model.
 
-**How it shows, and why.** A user whose `--attach` place lies in a folder of its own replaces the place by a link, and so
-attaches and reads files that it has no right to. The place was a plain folder when the right
-was given. The nodes read with their own permissions, so the files may have mode 0600.
+**How it showed.** A user replaced its `--attach` place, or a folder above it, by a link, and attached and read any file
+within `sources`.
 
-**Fix.** None has been tried yet.
+**Cause.** Each read compared the file's real path with the place's real path, which was worked out afresh with all
+links followed.
 
-**Test.** `tests/known_bugs/admitted/attach_place_can_be_redirected.py`, expected to fail.
+**Fix.** In the place's own path, a link is followed only if it lies outside `sources` and belongs to root or the nodes'
+user. Every other name is taken as it stands, so no link that appears during the check can move the place. Resolving the
+place at `user add` was rejected: that command may run on a machine that lacks the files, and it would not protect the
+users who exist already.
+
+**Test.** `test_a_link_in_place_of_a_users_folder_leads_nowhere`. Its cases for the place and its parent failed before.
+A link inside a Zarr store was refused already.
+
+**Cost.** A place that the operator named through a link inside `sources` no longer works. The user needs the real
+folder as its place, and what it attached through the link must be attached again.

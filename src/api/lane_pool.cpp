@@ -56,6 +56,8 @@ Result<std::shared_ptr<LanePool>> LanePool::Open(const std::string& addresses,
   UPWELL_LET(seeds, ParseAddresses(addresses));
   UPWELL_LET(credentials, FindCredentials(options.credentials, seeds));
   if (options.token) credentials.token = *options.token;
+  if (options.token && !credentials.tls && !credentials.node_users)
+    credentials.node_users.emplace();
   const Duration timeout =
       std::min(options.timeout, std::chrono::floor<std::chrono::milliseconds>(kMaxTimeout));
   const auto fresh = std::make_shared<LanePool>(
@@ -63,7 +65,7 @@ Result<std::shared_ptr<LanePool>> LanePool::Open(const std::string& addresses,
           .view = std::make_shared<ClusterView>(seeds),
           .client = {.timeout = timeout, .token = credentials.token, .priority = options.priority},
           .network = {.tls = credentials.tls,
-                      .same_user = credentials.same_user,
+                      .node_users = credentials.node_users,
                       .allocate_cells = AllocateMessageBuffer},
           .authority = credentials.authority},
       options.io_threads);

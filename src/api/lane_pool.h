@@ -29,6 +29,7 @@ class LanePool {
 
   ClusterView& view() const { return *recipe_.view; }
   const std::string& authority() const { return recipe_.authority; }
+  const NodeUsers& node_users() const { return recipe_.network.node_users; }
 
   // A lane for the caller to drive, which goes back when it is dropped. Null if all are busy.
   struct GiveBack {

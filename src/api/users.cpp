@@ -10,7 +10,8 @@ namespace upwell {
 // The directory comes first: a user whose token was never saved would only block its name.
 Status Cluster::AddUser(const User& user, const std::string& directory) const {
   UPWELL_TRY(CheckUser(user));
-  UPWELL_LET(token, GenerateUserCredentials(directory, state_->pool->authority()));
+  UPWELL_LET(token, GenerateUserCredentials(directory, state_->pool->authority(),
+                                            state_->pool->node_users()));
   const Status added = state_->RunChange(upwell::AddUser, user, token);
   if (!added.ok() && added.code() != Code::kOutcomeUnknown) RemoveUserCredentials(directory);
   return added;

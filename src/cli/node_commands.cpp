@@ -96,7 +96,7 @@ Status RunSideBySide(const NodeSetup& machine, const std::vector<Settings>& node
   for (const Settings& node : nodes) {
     UPWELL_LET(runtime, HostRuntime::Create({.tls = machine.credentials.tls,
                                              .send_rate_bytes_per_s = node.link_rate_bytes_per_s,
-                                             .same_user = machine.credentials.same_user}));
+                                             .node_users = machine.credentials.node_users}));
     runtimes.push_back(std::move(runtime));
   }
   const std::vector<Future<bool>> stops(nodes.size());

@@ -44,7 +44,7 @@ Status WithClient(const Arguments& arguments,
   UPWELL_LET(seeds, ParseAddresses(target.addresses));
   UPWELL_LET(credentials, FindCredentials(target.options.credentials, seeds));
   UPWELL_LET(runtime,
-             HostRuntime::Create({.tls = credentials.tls, .same_user = credentials.same_user}));
+             HostRuntime::Create({.tls = credentials.tls, .node_users = credentials.node_users}));
   const auto run = [&]() -> Task<Status> {
     Client client(*runtime, std::make_shared<ClusterView>(seeds),
                   {.timeout = target.options.timeout, .token = credentials.token});

@@ -90,7 +90,7 @@ Task<Status> ServeView(HostRuntime& runtime, const Arguments& arguments,
 Status WithView(Arguments arguments, const std::function<Status(const View&)>& use) {
   UPWELL_LET(path, ExpandPath(arguments.at("archive")));
   arguments["archive"] = path;
-  UPWELL_LET(runtime, HostRuntime::Create({.same_user = true}));
+  UPWELL_LET(runtime, HostRuntime::Create({.node_users = std::set<uid_t>()}));
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_level(spdlog::level::off);
   std::promise<Result<View>> opened;

@@ -3,9 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <sys/random.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -106,6 +109,32 @@ Result<std::string> ReadToken(const fs::path& path) {
   return text;
 }
 
+// Whoever makes credentials is taken to run the nodes too.
+std::string NodeUsersText(const NodeUsers& others) {
+  std::set<uid_t> users = others.value_or(std::set<uid_t>());
+  users.insert(geteuid());
+  return fmt::format("{}\n", fmt::join(users, "\n"));
+}
+
+// The token's owner has nothing to steal, so it may listen too.
+Result<std::set<uid_t>> ReadNodeUsers(const fs::path& role_directory) {
+  std::set<uid_t> users;
+  struct stat token{};
+  if (stat((role_directory / kTokenFile).c_str(), &token) == 0) users.insert(token.st_uid);
+  const fs::path path = role_directory / kNodeUsersFile;
+  if (!Exists(path)) return users;
+  UPWELL_LET(text, ReadWholeFile(path));
+  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipWhitespace())) {
+    uid_t user = 0;
+    if (!absl::SimpleAtoi(line, &user)) {
+      return Error(Code::kInvalidArgument,
+                   "each line of {} must be a user's number, as `id -u` prints it", path.native());
+    }
+    users.insert(user);
+  }
+  return users;
+}
+
 // By path below the credentials directory.
 Result<std::map<fs::path, std::string>> PlanFiles(const CredentialsPlan& plan) {
   std::vector<std::string> etcd_hosts = {"localhost", "127.0.0.1", "::1"};
@@ -143,6 +172,7 @@ Result<std::map<fs::path, std::string>> PlanFiles(const CredentialsPlan& plan) {
     files[fs::path(role.name) / kTokenFile] = token;
     files[AcceptedTokenFile("node", role)] = token;
     if (plan.tls) files[FilesIn(role.name).authority] = identities.authority.certificate;
+    if (!plan.tls) files[fs::path(role.name) / kNodeUsersFile] = NodeUsersText({});
   }
   return files;
 }
@@ -215,20 +245,22 @@ Status GenerateCredentials(const fs::path& directory, const CredentialsPlan& pla
   return WriteDirectory(directory, files);
 }
 
-Result<std::string> GenerateUserCredentials(const fs::path& directory,
-                                            const std::string& authority) {
+Result<std::string> GenerateUserCredentials(const fs::path& directory, const std::string& authority,
+                                            const NodeUsers& node_users) {
   if (directory.empty())
     return Status(Code::kInvalidArgument, "name a directory for the credentials");
   const std::string token = NewToken();
   std::map<fs::path, std::string> files = {{kTokenFile, token}};
   if (!authority.empty()) files[FilesIn({}).authority] = authority;
+  if (authority.empty()) files[kNodeUsersFile] = NodeUsersText(node_users);
   UPWELL_TRY(WriteDirectory(directory, files));
   return std::string(absl::StripAsciiWhitespace(token));
 }
 
 void RemoveUserCredentials(const fs::path& directory) {
   std::error_code ignored;
-  for (const fs::path& made : {directory / kTokenFile, FilesIn(directory).authority, directory}) {
+  for (const fs::path& made : {directory / kTokenFile, directory / kNodeUsersFile,
+                               FilesIn(directory).authority, directory}) {
     fs::remove(made, ignored);
   }
 }
@@ -264,22 +296,23 @@ Result<Credentials> LoadCredentials(const fs::path& role_directory) {
     credentials.token = std::move(derived);
   }
   if (is_node) credentials.accepted_tokens.emplace(credentials.token, Access::kNode);
-  credentials.same_user = is_node;
+  if (is_node || !credentials.tls) {
+    UPWELL_LET(users, ReadNodeUsers(role_directory));
+    credentials.node_users = std::move(users);
+  }
   return credentials;
 }
 
 Result<Credentials> FindCredentials(const std::string& role_directory,
                                     const std::vector<std::string>& addresses) {
-  if (role_directory == kNoCredentials) return Credentials{.same_user = true};
+  if (role_directory == kNoCredentials) return Credentials{.node_users = std::set<uid_t>()};
   if (!role_directory.empty()) return LoadNamed(role_directory);
   const std::string named = NamedByEnvironment();
   for (const std::string& address : addresses) {
     const auto announced = AnnouncementFor(address);
     if (!announced.ok() || !Exists(*announced)) continue;
     if (!named.empty() && !IsForAnotherCluster(named, *announced)) break;
-    auto credentials = LoadCredentials(*announced);
-    if (credentials.ok()) credentials->same_user = true;
-    return credentials;
+    return LoadCredentials(*announced);
   }
   if (!named.empty()) return LoadNamed(named);
   if (const char* home = std::getenv("HOME"); home != nullptr) {

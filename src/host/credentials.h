@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "host/socket_owner.h"
 #include "host/tls.h"
 #include "upwell/result.h"
 #include "wire/method.h"
@@ -19,8 +20,8 @@ struct Credentials {
   std::string token;                      // What this process shows to nodes.
   std::shared_ptr<const TlsContext> tls;  // For `NetworkOptions`. May be shared by runtimes.
   // For `NetworkOptions`: without TLS, a stranger who took a stopped node's port would be shown the
-  // token. Set for nodes, and for credentials that were announced.
-  bool same_user = false;
+  // token. Unset for a client with TLS.
+  NodeUsers node_users = {};
   std::string authority;  // The certificate that `tls` trusts, in PEM. Empty without TLS.
 
   // Only nodes have these.
@@ -42,10 +43,11 @@ struct CredentialsPlan {
 // with kAlreadyExists if `directory` is there and not empty.
 Status GenerateCredentials(const std::filesystem::path& directory, const CredentialsPlan& plan);
 
-// Makes one user's `directory` in the same way, and gives its new token. `authority` is as in
+// Makes one user's `directory` in the same way, and gives its new token. The rest is as in
 // `Credentials`.
 Result<std::string> GenerateUserCredentials(const std::filesystem::path& directory,
-                                            const std::string& authority);
+                                            const std::string& authority,
+                                            const NodeUsers& node_users);
 void RemoveUserCredentials(const std::filesystem::path& directory);
 
 // What an etcd server needs for both its client and its peer port, given its role's directory.

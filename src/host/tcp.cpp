@@ -10,7 +10,6 @@
 #include "base/scope.h"
 #include "base/status.h"
 #include "host/address.h"
-#include "host/socket_owner.h"
 #include "host/tls.h"
 
 namespace upwell {
@@ -63,7 +62,7 @@ Status DialError(const std::string& address) {
 }
 
 Task<Result<std::unique_ptr<ByteStream>>> Dial(Poller& poller, const addrinfo& endpoint,
-                                               const std::string& address, bool same_user) {
+                                               const std::string& address, const NodeUsers& users) {
   Fd fd = MakeSocket(endpoint);
   if (!fd.valid() ||
       (connect(fd.get(), endpoint.ai_addr, endpoint.ai_addrlen) != 0 && errno != EINPROGRESS)) {
@@ -76,16 +75,14 @@ Task<Result<std::unique_ptr<ByteStream>>> Dial(Poller& poller, const addrinfo& e
   getsockopt(socket->fd(), SOL_SOCKET, SO_ERROR, &error, &size);
   errno = error;
   if (error != 0) co_return DialError(address);
-  if (same_user && LeadsToAnotherUser(socket->fd())) {
-    co_return Error(Code::kUnavailable, "another user is listening on {}", address);
-  }
+  UPWELL_CO_TRY(CheckListener(socket->fd(), users, address));
   co_return std::unique_ptr<ByteStream>(std::move(socket));
 }
 
 }  // namespace
 
 Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(Runtime& runtime, Poller& poller,
-                                                     std::string address, bool same_user) {
+                                                     std::string address, NodeUsers users) {
   UPWELL_CO_LET(parsed, ParseAddress(address));
   auto endpoints = Resolve(parsed, AI_NUMERICHOST);
   if (!endpoints.ok()) {
@@ -94,11 +91,11 @@ Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(Runtime& runtime, Poller& p
   UPWELL_CO_TRY(endpoints);
 
   const addrinfo* endpoint = endpoints->get();
-  auto first = co_await Within(Now() + kRedialAfter, Dial(poller, *endpoint, address, same_user));
-  if (!first) first = co_await Dial(poller, *endpoint, address, same_user);
+  auto first = co_await Within(Now() + kRedialAfter, Dial(poller, *endpoint, address, users));
+  if (!first) first = co_await Dial(poller, *endpoint, address, users);
   auto stream = *std::move(first);
   while (!stream.ok() && (endpoint = endpoint->ai_next) != nullptr) {
-    stream = co_await Dial(poller, *endpoint, address, same_user);
+    stream = co_await Dial(poller, *endpoint, address, users);
   }
   co_return stream;
 }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "host/socket.h"
+#include "host/socket_owner.h"
 #include "runtime/runtime.h"
 
 namespace upwell {
@@ -12,9 +13,9 @@ namespace upwell {
 class TlsContext;
 
 // Tries each of the host's IP addresses in turn. Has no deadline of its own. See `NetworkOptions`
-// for `same_user`.
+// for `users`.
 Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(Runtime& runtime, Poller& poller,
-                                                     std::string address, bool same_user = false);
+                                                     std::string address, NodeUsers users = {});
 
 class StreamListener {
  public:

@@ -55,7 +55,7 @@ class TcpNetwork final : public Network {
   }
 
   Task<Result<std::unique_ptr<Connection>>> Dial(std::string address, bool* reached) override {
-    auto stream = co_await ConnectTcp(runtime_, poller_, address, options_.same_user);
+    auto stream = co_await ConnectTcp(runtime_, poller_, address, options_.node_users);
     *reached = stream.ok();
     if (stream.ok() && options_.tls)
       stream = co_await ConnectTls(*options_.tls, std::move(*stream), {address});

@@ -22,13 +22,15 @@ function shape(tag, attributes, ...children) {
 
 class Refused extends Error {}
 
-async function ask(path) {
-  const token = encodeURI(sessionStorage.getItem("token") ?? "");
+async function ask(path, typed = null) {
+  const token = encodeURI(typed ?? sessionStorage.getItem("session") ?? "");
   const response = await fetch(path, {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(15000),
   });
-  if (response.status === 401) throw new Refused(token && "This cluster does not know that token.");
+  if (response.status === 401) {
+    throw new Refused(typed ? "This cluster does not know that token." : token && "Enter your token again.");
+  }
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
@@ -98,9 +100,11 @@ async function refreshMap() {
   }
 }
 
-async function refreshDashboard() {
+// A token that was just typed is sent once, and exchanged for a session.
+async function refreshDashboard(typed = null) {
   let trouble = null;
   try {
+    if (typed) sessionStorage.setItem("session", await ask("api/session", typed));
     showDashboard(await ask("api/dashboard"));
   } catch (error) {
     trouble = error;
@@ -120,11 +124,11 @@ async function repeat(refresh, periodMs) {
 
 byId("host").textContent = location.host;
 byId("array").addEventListener("change", refreshMap);
-byId("login").addEventListener("submit", (event) => {
+byId("login").addEventListener("submit", async (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", byId("token").value.trim());
+  const typed = byId("token").value.trim();
   byId("token").value = "";
-  refreshDashboard();
+  await refreshDashboard(typed);
   refreshMap();
 });
 repeat(refreshDashboard, DASHBOARD_PERIOD_MS);

@@ -1,7 +1,11 @@
 #include "web/site.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
+#include <map>
+
+#include "base/crypto.h"
 #include "client/catalog/admin.h"
 #include "client/cluster/metadata.h"
 #include "os/http_server.h"
@@ -35,8 +39,10 @@ HttpResponse AsJson(const Json& json) { return {200, Dump(json), "application/js
 
 class Routes {
  public:
-  Routes(Runtime& runtime, const Settings& settings)
+  Routes(Runtime& runtime, const Settings& settings, bool has_tls)
       : node_(settings.node),
+        has_tls_(has_tls),
+        session_secret_(fmt::format("{} {}", runtime.Random(), runtime.Random())),
         port_offset_(ParseAddress(settings.http)->port - ParseAddress(node_.address)->port),
         client_(runtime, std::make_shared<ClusterView>(std::vector{node_.address}),
                 {.timeout = kClusterTimeout, .token = node_.peer_token}) {}
@@ -47,6 +53,8 @@ class Routes {
     if (path == "/page.js") co_return HttpResponse{200, kPageJs, "text/javascript"};
     if (path == "/page.css") co_return HttpResponse{200, kPageCss, "text/css"};
     if (path == "/health") co_return co_await ShowHealth();
+    if (const auto session = sessions_.find(request.token); session != sessions_.end())
+      request.token = session->second;
     // Only the node knows users and their rights, so it is asked in the user's own name.
     std::optional<Client> user;
     if (!AccessOf(request.token, node_.tokens)) {
@@ -61,7 +69,8 @@ class Routes {
     Client& viewer = user ? *user : client_;
     if (path == "/metrics") co_return co_await ShowMetrics();
     if (path == "/targets") co_return co_await ShowTargets();
-    if (path == "/api/dashboard") co_return co_await ShowDashboard(!user);
+    if (path == "/api/dashboard") co_return co_await ShowDashboard(user ? &*user : nullptr);
+    if (path == "/api/session") co_return AsJson(SessionFor(request.token));
     if (path == "/api/arrays") co_return co_await ShowArrays(viewer);
     constexpr std::string_view kSteps = "/metrics/steps/";
     if (path.starts_with(kSteps)) co_return co_await ShowSteps(viewer, path.substr(kSteps.size()));
@@ -74,6 +83,15 @@ class Routes {
   }
 
  private:
+  // What the page keeps and sends in place of a token. Without TLS it cannot tell this process from
+  // a stranger who takes the port later, so that must be worth nothing by then.
+  std::string SessionFor(const std::string& token) {
+    if (has_tls_) return token;
+    std::string key = absl::BytesToHexString(Sha256(session_secret_ + token));
+    sessions_[key] = token;
+    return key;
+  }
+
   Task<Result<Reply<pb::StatusResponse>>> OwnStatus() {
     co_return co_await client_.caller().Call<StatusMethod>(node_.address, {},
                                                            Now() + kOwnStatusTimeout);
@@ -133,11 +151,17 @@ class Routes {
     co_return AsJson(Json::array({{{"targets", targets}}}));
   }
 
-  // All viewers share one dashboard, and its sweeps name arrays that a user may have no right to.
-  Task<HttpResponse> ShowDashboard(bool with_sweeps) {
+  // All viewers share one dashboard, whose sweeps and problems name arrays that a `user` may have
+  // no right to.
+  Task<HttpResponse> ShowDashboard(Client* user) {
     if (const Status made = co_await RefreshDashboard(); !made.ok()) co_return Unavailable(made);
     Json dashboard = dashboard_;
-    if (!with_sweeps) dashboard["sweeps"].clear();
+    if (user == nullptr) co_return AsJson(dashboard);
+    dashboard["sweeps"].clear();
+    if (dashboard["healthy"] == true) co_return AsJson(dashboard);
+    const auto status = co_await GetStatus(*user);
+    if (!status.ok()) co_return Unavailable(status.status());
+    dashboard["summary"] = Judge(*status).sentences;
     co_return AsJson(dashboard);
   }
 
@@ -193,6 +217,9 @@ class Routes {
   }
 
   const NodeOptions& node_;
+  const bool has_tls_;
+  const std::string session_secret_;
+  std::map<std::string, std::string> sessions_;  // At most one for each token that was good.
   const int port_offset_;
   Client client_;
   Semaphore dashboard_turn_{1};
@@ -202,9 +229,9 @@ class Routes {
   MonotonicTime dashboard_stale_at_ = MonotonicTime::min();
 };
 
-Task<> Serve(Runtime& runtime, Settings settings, std::unique_ptr<StreamListener> listener,
-             Future<bool> stop) {
-  Routes routes(runtime, settings);
+Task<> Serve(Runtime& runtime, Settings settings, bool has_tls,
+             std::unique_ptr<StreamListener> listener, Future<bool> stop) {
+  Routes routes(runtime, settings, has_tls);
   Scope scope;
   scope.Spawn(
       ServeHttp(*listener, [&](HttpRequest request) { return routes.Answer(std::move(request)); }));
@@ -215,18 +242,18 @@ Task<> Serve(Runtime& runtime, Settings settings, std::unique_ptr<StreamListener
 
 Result<std::unique_ptr<Site>> Site::Start(const NodeSetup& setup) {
   UPWELL_LET(runtime, HostRuntime::Create({.tls = setup.credentials.tls,
-                                           .same_user = setup.credentials.same_user}));
+                                           .node_users = setup.credentials.node_users}));
   UPWELL_LET(listener, StreamListener::Open(runtime->poller(), setup.settings.http,
                                             setup.credentials.tls, kUseHttps));
-  return std::make_unique<Site>(std::move(runtime), std::move(listener), setup.settings);
+  return std::make_unique<Site>(std::move(runtime), std::move(listener), setup.settings,
+                                setup.credentials.tls != nullptr);
 }
 
 Site::Site(std::unique_ptr<HostRuntime> runtime, std::unique_ptr<StreamListener> listener,
-           const Settings& settings)
+           const Settings& settings, bool has_tls)
     : runtime_(std::move(runtime)),
-      thread_([this, task = Serve(*runtime_, settings, std::move(listener), stop_)]() mutable {
-        runtime_->Run(std::move(task));
-      }) {}
+      thread_([this, task = Serve(*runtime_, settings, has_tls, std::move(listener),
+                                  stop_)]() mutable { runtime_->Run(std::move(task)); }) {}
 
 Site::~Site() {
   runtime_->Post([this] { stop_.Set(true); });

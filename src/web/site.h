@@ -16,7 +16,7 @@ class Site {
   // Serves until it is destroyed. Fails if it cannot listen.
   static Result<std::unique_ptr<Site>> Start(const NodeSetup& setup);
   Site(std::unique_ptr<HostRuntime> runtime, std::unique_ptr<StreamListener> listener,
-       const Settings& settings);
+       const Settings& settings, bool has_tls);
   ~Site();
 
  private:

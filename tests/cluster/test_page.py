@@ -176,3 +176,19 @@ def test_the_page_shows_the_cluster_and_its_tiers_to_those_with_a_token(make_clu
     expect(page.get_by_role("alert")).to_contain_text("No fresh figures")
     assert (page.title(), errors) == ("Upwell", [])
     assert not any(token_of(cluster) in url for url in urls)
+
+
+def test_an_open_page_sends_nothing_that_is_good_once_its_node_has_stopped(cluster, page):
+    port = ports_of(cluster)[0]
+    page.goto(f"http://127.0.0.1:{port}/")
+    page.get_by_label("Token").fill(token_of(cluster))
+    page.get_by_label("Token").press("Enter")
+    expect(page.locator("#cluster")).to_be_visible()
+    with page.expect_request("**/api/dashboard") as request:
+        page.reload()
+    sent = request.value.headers["authorization"].removeprefix("Bearer ")
+    assert get(port, "/api/arrays", sent)[0] == 200
+    assert token_of(cluster) not in page.evaluate("JSON.stringify(sessionStorage)")
+    cluster.down()
+    cluster.up()
+    assert get(ports_of(cluster)[0], "/api/arrays", sent)[0] == 401

@@ -60,7 +60,8 @@ Result<Found> Find(const SourcePlaces& places, const std::string& path) {
       std::error_code error;
       const fs::path real = fs::read_symlink(PathOf(file), error);
       const std::string whole = (rest.empty() ? real : real / rest).lexically_normal();
-      if (error || !places.Allow(whole) || !StaysConfined(whole, path)) return NotInSources(path);
+      if (error || !places.Allow(whole)) return NotInSources(path);
+      UPWELL_TRY(CheckConfined(places, whole, path));
       UPWELL_TRY(failure);
       return rest.empty() ? Found{std::move(file), is_link ? Nanoseconds(link.st_ctim) : 0}
                           : Found();

@@ -1,8 +1,14 @@
 #include "host/services/source_places.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <deque>
 #include <filesystem>
 #include <map>
 
+#include "host/posix.h"
 #include "host/services/directory_source.h"
 #include "host/services/s3_requests.h"
 #include "host/services/s3_source.h"
@@ -11,6 +17,37 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kMaxPathBytes = 4096;
+constexpr int kMaxLinks = 40;  // As in Linux.
+
+// Gives `path` without links, or nothing if one of them is not the operator's: that is one which
+// root or the nodes' user owns, and which lies outside the listed places. A name that is no link
+// now is taken as it stands, so a link that replaces it later changes nothing.
+std::optional<std::string> FollowOperatorsLinks(const SourcePlaces& places,
+                                                const std::filesystem::path& path) {
+  std::filesystem::path known = "/";
+  std::deque<std::filesystem::path> rest(path.begin(), path.end());
+  for (int links = 0; !rest.empty();) {
+    const std::filesystem::path name = rest.front();
+    rest.pop_front();
+    if (name.empty() || name == ".") continue;
+    const std::filesystem::path next = name == ".." ? known.parent_path() : known / name;
+    const Fd file(open(next.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    struct stat info{};
+    if (fstat(file.get(), &info) != 0 || !S_ISLNK(info.st_mode)) {
+      known = next;
+      continue;
+    }
+    std::string text(kMaxPathBytes, 0);
+    const ssize_t size = readlinkat(file.get(), "", text.data(), text.size());
+    if (size <= 0 || ++links > kMaxLinks || (info.st_uid != 0 && info.st_uid != geteuid()) ||
+        places.Allow(next.native())) {
+      return std::nullopt;
+    }
+    const std::filesystem::path target = text.substr(0, size);
+    rest.insert(rest.begin(), target.begin(), target.end());
+  }
+  return known;
+}
 
 // Passes each call to the kind of store that its path names.
 class Places final : public SourceStore {
@@ -55,12 +92,17 @@ bool SourcePlaces::Allow(std::string_view path) const {
   return std::ranges::any_of(listed, holds) && std::ranges::none_of(barred, holds);
 }
 
-bool StaysConfined(const std::string& real, const std::string& path) {
+Status CheckConfined(const SourcePlaces& places, const std::string& real, const std::string& path) {
   const std::size_t end = path.find("/./");
-  if (end == std::string::npos) return true;
-  std::error_code error;
-  const std::filesystem::path place = std::filesystem::canonical(path.substr(0, end + 1), error);
-  return !error && SourcePlaces{{place}, {}}.Allow(real);
+  if (end == std::string::npos) return {};
+  const auto place = FollowOperatorsLinks(places, path.substr(0, end + 1));
+  if (!place) {
+    return Error(Code::kPermissionDenied,
+                 "the place {:.{}} leads through a link that a user may have made; in a user's "
+                 "`--attach`, name the folder itself",
+                 path.substr(0, end), kMaxPathBytes);
+  }
+  return SourcePlaces{{*place}, {}}.Allow(real) ? Status() : NotInSources(path);
 }
 
 Status NotInSources(const std::string& path) {

@@ -25,9 +25,9 @@ struct SourcePlaces {
   std::vector<std::string> barred;
 };
 
-// Whether `real`, which has no links, lies in the folder that `path` names before its "/./", if it
-// has one. That is how a user's files are kept within the place that it may attach from.
-bool StaysConfined(const std::string& real, const std::string& path);
+// Fails unless `real`, which has no links, lies in the folder that `path` names before its "/./",
+// if it has one. See `Rights::Confine`.
+Status CheckConfined(const SourcePlaces& places, const std::string& real, const std::string& path);
 
 // kPermissionDenied. It is the same whether or not the path exists.
 Status NotInSources(const std::string& path);

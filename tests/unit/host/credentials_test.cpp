@@ -163,19 +163,27 @@ TEST_F(Secrets, AreFoundInOrder) {
 }
 
 TEST_F(Secrets, AreNotShownToAnotherUserWhoTookAPort) {
+  const uid_t stranger = geteuid() + 1;
+  Must(GenerateCredentials(scratch / "plain", {.tls = false}));
+  Must(GenerateUserCredentials(scratch / "ana", "", {}));
+  Must(GenerateUserCredentials(scratch / "guest", "", std::set{stranger}));
   const ReservedPort port;
-  Must(AnnounceCredentials(scratch / "ours/admin", {port.address()}));
-  EXPECT_TRUE(Must(FindCredentials("", {port.address()})).same_user);
-  WithdrawCredentials({port.address()});
-
-  const TestLoop loop({.same_user = Load("ours/node").same_user});
-  ASSERT_EQ(listen(port.holder().get(), 8), 0);
-  EXPECT_TRUE(loop->Run(loop->network().Connect(port.address())).ok());
-  if (fchown(port.holder().get(), geteuid() + 1, getegid()) != 0) {
+  ASSERT_EQ(listen(port.holder().get(), 64), 0);
+  const auto connect = [&](const std::string& directory, const std::string& address) {
+    const TestLoop loop({.node_users = Must(FindCredentials(scratch / directory, {})).node_users});
+    return loop->Run(loop->network().Connect(address)).status();
+  };
+  EXPECT_TRUE(connect("plain/admin", port.address()).ok());
+  if (fchown(port.holder().get(), stranger, getegid()) != 0) {
     GTEST_SKIP() << "only root can give a socket to another user";
   }
-  EXPECT_THAT(loop->Run(loop->network().Connect(port.address())).status().message(),
-              HasSubstr("another user"));
+  const std::string number = port.address().substr(port.address().rfind(':'));
+  for (const std::string host : {"127.0.0.1", "[::ffff:127.0.0.1]"}) {
+    if (!connect("guest", host + number).ok() && host.starts_with('[')) continue;  // No IPv6.
+    EXPECT_TRUE(connect("guest", host + number).ok());
+    for (const char* directory : {"ours/node", "plain/admin", "plain/reader", "ana"})
+      EXPECT_THAT(connect(directory, host + number).message(), HasSubstr("another user"));
+  }
 }
 
 TEST(Address, IsHostAndPort) {
