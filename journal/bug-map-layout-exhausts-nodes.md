@@ -1,16 +1,16 @@
-# Open: map layout exhausts nodes
+# A layout of maps exhausted the nodes
 
 **Found** on 0.3.0 by a tester, which was a model.
 
-**How it shows, and why.** One `add_layout` makes nodes take many times their `memory`, again after every restart.
+**How it showed.** A layout of whole maps was added to an array with chunks of (1024, 1, 1) on 3000 x 3000. Nodes with a
+`memory` of 128 MiB took 650 to 760 MiB.
 
-An array is chunked for series, (1024, 1, 1), on a grid of 3000 x 3000. A user who may write
-only there adds a layout of whole maps, of 8.6 MiB each. The builder's slab is never smaller
-than one step of a target chunk, so it reads 9 million source chunks at once, in the node's own
-process. The layout is in the log, so the nodes do the same when they start again.
-docs/limits.md: a node stays within `memory` plus 64 MiB, and docs/series.md: building takes at
-most a sixteenth of it.
+**Cause.** A slab was never smaller than one step of a target chunk, which here meets 9 million source chunks. The limit
+on chunks was also reckoned from bytes, which undercounts when a slab takes one step of a long chunk.
 
-**Fix.** None has been tried yet.
+**Fix.** `Slabs` counts the chunks of both layouts that a slab meets, and cuts inside a target chunk if it must.
 
-**Test.** `tests/known_bugs/guards/map_layout_exhausts_nodes.py`, expected to fail.
+**Test.** `Slabs.MeetFewChunksOfEitherLayout`, and `test_a_layout_of_maps_on_an_array_of_series_is_built_in_parts` for
+the cells. The second is too small to show the memory, and passes on the old code.
+
+**Cost.** Such a target chunk is written in several pieces.

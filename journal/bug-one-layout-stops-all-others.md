@@ -1,15 +1,14 @@
-# Open: one layout stops all others
+# One layout stopped all others
 
 **Found** on 0.3.0 by a tester, which was a model.
 
-**How it shows, and why.** One user's layout of a large, empty array stops every other layout of the cluster from being
-built.
+**How it showed.** While a layout of a huge array was being built, one of 4 KiB was not built in 40 s.
 
-A node builds one claim at a time, to its end, and walks every slab of it even where nothing was
-ever written. So `add_layout` of a tiny array never returns, and `status` says that all is well.
-docs/series.md: add_layout returns when the layout is built, and the nodes keep layouts up. The
-control leaves out the large array's layout.
+**Cause.** A node built one claim at a time, to its end, and chose the claim that had waited longest.
 
-**Fix.** None has been tried yet.
+**Fix.** A node keeps one claim for each layout, and gives them turns of 200 ms. A new claim goes to the layout that has
+gone longest without one. A huge, empty array is still walked slab by slab, so its own layout takes as long as before.
 
-**Test.** `tests/known_bugs/guards/one_layout_stops_all_others.py`, expected to fail.
+**Test.** `test_a_huge_layout_does_not_hold_up_a_small_one`, which failed before.
+
+**Cost.** Layouts that are built together each take longer than the first did.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace upwell {
 namespace {
@@ -10,6 +11,19 @@ namespace {
 constexpr std::int64_t kMaxChunks = 16'384;
 
 std::int64_t CeilDiv(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }
+
+// The most that a box of that shape meets, if such boxes tile the region.
+double ChunksMet(const Layout& layout, const Box& region, const Coords& shape) {
+  double count = 1;
+  for (int dim = 0; dim < layout.rank; ++dim) {
+    const std::int64_t chunk = layout.chunk_shape[dim];
+    const std::int64_t stride = shape[dim] < region[dim].count() ? shape[dim] : 0;
+    const std::int64_t unit = std::gcd(chunk, stride);
+    const std::int64_t latest_start = chunk - unit + region[dim].start % unit;
+    count *= static_cast<double>(CeilDiv(latest_start + shape[dim], chunk));
+  }
+  return count;
+}
 
 }  // namespace
 
@@ -32,11 +46,23 @@ Slabs::Slabs(const Layout& from, const Layout& to, const Box& region, std::int64
     cells *= shape_[dim];
     corner_[dim] = region[dim].start;
   }
+  const auto meets_too_many = [&] {
+    return std::max(ChunksMet(from, region, shape_), ChunksMet(to, region, shape_)) > kMaxChunks;
+  };
+  for (int dim = 0; dim < to.rank; ++dim) {
+    cells /= shape_[dim];
+    while (shape_[dim] > 1 && meets_too_many()) shape_[dim] = CeilDiv(shape_[dim], 2);
+    cells *= shape_[dim];
+  }
   const auto grow = [&](int dim, std::int64_t length) {
     const std::int64_t unit = dim == order_dim_ ? 1 : to.chunk_shape[dim];
     cells /= shape_[dim];
-    const std::int64_t units = std::min(CeilDiv(length, unit), max_cells / cells / unit);
-    shape_[dim] = std::clamp(units * unit, shape_[dim], region[dim].count());
+    const std::int64_t least = shape_[dim];
+    for (std::int64_t units = std::min(CeilDiv(length, unit), max_cells / cells / unit);;
+         units /= 2) {
+      shape_[dim] = std::clamp(units * unit, least, region[dim].count());
+      if (shape_[dim] == least || !meets_too_many()) break;
+    }
     cells *= shape_[dim];
   };
   const double passes = wanted_cells / static_cast<double>(std::max<std::int64_t>(max_cells, 1));

@@ -8,11 +8,13 @@
 namespace upwell {
 
 // Boxes that tile `region`, and that hold whole chunks of `to` across all but the ordering
-// dimension. Those that share such chunks come one after another.
+// dimension, unless one of those meets too many chunks of `from`. Those that share such chunks come
+// one after another.
 class Slabs {
  public:
   // Requires an unstrided region that starts at zero along all other dimensions. A slab takes at
-  // most `max_bytes`, or one step of one chunk of `to` if that is more.
+  // most `max_bytes`, or one step of one chunk of `to` if that is more. It meets a bounded number
+  // of chunks of either.
   Slabs(const Layout& from, const Layout& to, const Box& region, std::int64_t max_bytes);
 
   std::optional<Box> Next();

@@ -1,17 +1,18 @@
 #include "node/layout/layout_builder.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "client/cluster/metadata.h"
 #include "client/read/fetch.h"
 #include "client/write/write.h"
 #include "grid/copy.h"
-#include "grid/slabs.h"
 
 namespace upwell {
 namespace {
 
 constexpr Duration kLookPeriod = 200ms;
+constexpr Duration kBuildTurn = 200ms;  // It ends with the slab that passes this.
 constexpr Duration kPauseAfterFailure = 1s;
 constexpr Duration kPauseAfterLoss = 10s;
 // A slab is one write, which must fit the journals and the write window with room to spare.
@@ -55,10 +56,24 @@ void LayoutBuilder::OnCommit(const CommittedWrite& write) {
 
 Task<> LayoutBuilder::Run() {
   std::optional<Client> client;
+  std::deque<Job> unfinished;
+  std::set<ArrayId> busy;
+  const auto run = [&](Job job) -> Task<> {
+    const ArrayId layout = job.work.layout->array;
+    const Result<bool> done = co_await TakeTurn(*client, job);
+    if (done.ok() && !*done) {
+      busy.insert(layout);
+      unfinished.push_back(std::move(job));
+      co_return;
+    }
+    busy.erase(layout);
+    const Duration pause = IsLasting(done.status()) ? kPauseAfterLoss : kPauseAfterFailure;
+    schedule_.PutOff(job.work, done.ok() ? Now() : Now() + pause);
+  };
   for (;;) {
     const auto work = schedule_.Next(
-        *log_.state().catalog, [this](ShardId shard) { return log_.Owns(shard); }, Now());
-    if (!work) {
+        *log_.state().catalog, [this](ShardId shard) { return log_.Owns(shard); }, Now(), busy);
+    if (!work && unfinished.empty()) {
       co_await Sleep(kLookPeriod);
       continue;
     }
@@ -69,27 +84,34 @@ Task<> LayoutBuilder::Run() {
                                    .name = "layout-builder",
                                    .priority = Priority::kLow});
     }
-    const Status built = co_await Build(*client, *work);
-    const Duration pause = IsLasting(built) ? kPauseAfterLoss : kPauseAfterFailure;
-    schedule_.PutOff(*work, built.ok() ? Now() : Now() + pause);
+    if (work) {
+      Job fresh{*work};
+      co_await run(std::move(fresh));
+    }
+    if (unfinished.empty()) continue;
+    Job oldest = std::move(unfinished.front());
+    unfinished.pop_front();
+    co_await run(std::move(oldest));
   }
 }
 
-Task<Status> LayoutBuilder::Build(Client& client, const LayoutWork& work) {
-  pb::Edit::LayoutClaim claim;
-  claim.set_array(Raw(work.array));
-  claim.set_layout(Raw(work.layout->array));
-  claim.set_key(runtime_.Random() | 1U);
-  claim.set_start(work.steps.start);
-  claim.set_stop(work.steps.stop);
+Task<Result<bool>> LayoutBuilder::TakeTurn(Client& client, Job& job) {
+  pb::Edit::LayoutClaim& claim = job.claim;
   pb::Edit edit;
-  *edit.mutable_claim_steps() = claim;
-  UPWELL_CO_TRY(co_await CommitEdit(client, edit));
-  const Status copied = co_await CopySteps(client, work, claim.key());
-  if (IsLasting(copied)) {
-    claim.set_trouble(fmt::format("{:.{}}", copied.message(), kMaxNameBytes));
-  } else {
-    UPWELL_CO_TRY(copied);
+  if (claim.key() == 0) {
+    claim.set_array(Raw(job.work.array));
+    claim.set_layout(Raw(job.work.layout->array));
+    claim.set_key(runtime_.Random() | 1U);
+    claim.set_start(job.work.steps.start);
+    claim.set_stop(job.work.steps.stop);
+    *edit.mutable_claim_steps() = claim;
+    UPWELL_CO_TRY(co_await CommitEdit(client, edit));
+  }
+  const Result<bool> copied = co_await CopySome(client, job);
+  if (IsLasting(copied.status())) {
+    claim.set_trouble(fmt::format("{:.{}}", copied.status().message(), kMaxNameBytes));
+  } else if (!copied.ok() || !*copied) {
+    co_return copied;
   }
   *edit.mutable_end_claim() = claim;
   UPWELL_CO_LET(ended, co_await CommitEdit(client, edit));
@@ -99,22 +121,32 @@ Task<Status> LayoutBuilder::Build(Client& client, const LayoutWork& work) {
 }
 
 // The shape is taken after the claim, so it holds every cell that was written before the claim.
-Task<Status> LayoutBuilder::CopySteps(Client& client, const LayoutWork& work, std::uint64_t key) {
+Task<Status> LayoutBuilder::Plan(Client& client, Job& job) {
+  const LayoutWork& work = job.work;
   UPWELL_CO_LET(from, co_await OpenArray(client, work.array));
   UPWELL_CO_LET(to, co_await OpenArray(client, work.layout->array));
   Box region;
   const auto facts = from->array()->facts();
   for (const std::int64_t extent : facts->entry.spec.shape) region.push_back({0, extent});
   region[work.layout->order_dim] = work.steps;
-  Slabs slabs(from->layout(), *work.layout, region,
-              std::min({kMaxSlabBytes, memory_.share_bytes(MemoryUse::kLayouts),
-                        options_.disk_bytes / kSlabsPerDisk}));
-  while (const std::optional<Box> slab = slabs.Next()) {
+  job.slabs.emplace(from->layout(), *work.layout, region,
+                    std::min({kMaxSlabBytes, memory_.share_bytes(MemoryUse::kLayouts),
+                              options_.disk_bytes / kSlabsPerDisk}));
+  job.from = std::move(from);
+  job.to = std::move(to);
+  co_return Status();
+}
+
+Task<Result<bool>> LayoutBuilder::CopySome(Client& client, Job& job) {
+  if (!job.slabs) UPWELL_CO_TRY(co_await Plan(client, job));
+  for (const MonotonicTime until = Now() + kBuildTurn; Now() < until;) {
+    const std::optional<Box> slab = job.slabs->Next();
+    if (!slab) co_return true;
     const MonotonicTime began = Now();
-    UPWELL_CO_TRY(co_await CopySlab(client, *from, *to, *slab, key));
+    UPWELL_CO_TRY(co_await CopySlab(client, *job.from, *job.to, *slab, job.claim.key()));
     if (OthersRead()) co_await Sleep(std::min(kRestFactor * (Now() - began), kLongestRest));
   }
-  co_return Status();
+  co_return false;
 }
 
 Task<Status> LayoutBuilder::CopySlab(Client& client, const Reader& from, const Reader& to,

@@ -6,6 +6,7 @@
 #include "base/counters.h"
 #include "client/cluster/client.h"
 #include "client/cluster/reader.h"
+#include "grid/slabs.h"
 #include "node/common/options.h"
 #include "node/layout/layout_schedule.h"
 #include "node/replica/log_view.h"
@@ -24,8 +25,19 @@ class LayoutBuilder {
   Task<> Run();
 
  private:
-  Task<Status> Build(Client& client, const LayoutWork& work);
-  Task<Status> CopySteps(Client& client, const LayoutWork& work, std::uint64_t key);
+  // One claim's work. There is at most one for each layout, and they take turns.
+  struct Job {
+    LayoutWork work;
+    pb::Edit::LayoutClaim claim = {};
+    std::shared_ptr<Reader> from = {};
+    std::shared_ptr<Reader> to = {};
+    std::optional<Slabs> slabs = {};
+  };
+
+  // These two give whether the job is done.
+  Task<Result<bool>> TakeTurn(Client& client, Job& job);
+  Task<Result<bool>> CopySome(Client& client, Job& job);
+  Task<Status> Plan(Client& client, Job& job);
   Task<Status> CopySlab(Client& client, const Reader& from, const Reader& to, const Box& slab,
                         std::uint64_t key);
   bool OthersRead() const;

@@ -87,13 +87,15 @@ std::optional<Range> LayoutSchedule::DueIn(const ArrayEntry& array, const Second
 
 std::optional<LayoutWork> LayoutSchedule::Next(const Catalog& catalog,
                                                const std::function<bool(ShardId)>& owns,
-                                               MonotonicTime now) {
+                                               MonotonicTime now, const std::set<ArrayId>& busy) {
   if (now - quiet_ >= period_began_) {
     written_[1] = std::exchange(written_[0], {});
     period_began_ = now;
   }
   std::optional<LayoutWork> work;
-  MonotonicTime longest_wait = kNever;
+  std::pair<std::int64_t, MonotonicTime> longest_wait(INT64_MAX, kNever);
+  std::erase_if(last_turns_,
+                [&](const auto& last) { return !catalog.arrays.contains(last.first); });
   std::map<Place, Wait> waits;
   for (const auto& [id, unused] : catalog.with_layouts()) {
     const ArrayEntry& array = *catalog.arrays.at(id);
@@ -108,16 +110,18 @@ std::optional<LayoutWork> LayoutSchedule::Next(const Catalog& catalog,
           if (!owns(static_cast<ShardId>((grid.shard_offset + place) % grid.shard_count))) continue;
           const Place key{layout.id(), place};
           const Wait& wait = waits[key] = waits_.try_emplace(key, Wait{now}).first->second;
-          if (wait.lacking_since >= longest_wait) continue;
+          const std::pair waited(last_turns_[layout.id()], wait.lacking_since);
+          if (waited >= longest_wait || busy.contains(layout.id())) continue;
           if (const auto steps = DueIn(array, layout, place, wait, now)) {
             work = {id, layout.layout, *steps};
-            longest_wait = wait.lacking_since;
+            longest_wait = waited;
           }
         }
       }
     }
   }
   waits_ = std::move(waits);
+  if (work) last_turns_[work->layout->array] = ++turns_;
   return work;
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/time.h"
 #include "log/commit_rules.h"
@@ -28,8 +29,9 @@ class LayoutSchedule {
   void PutOff(const LayoutWork& work, MonotonicTime until);
 
   // Each chunk's worth of steps is built by the owner of one shard, so all nodes share the work.
+  // Layouts take turns, and those that are `busy` are passed over.
   std::optional<LayoutWork> Next(const Catalog& catalog, const std::function<bool(ShardId)>& owns,
-                                 MonotonicTime now);
+                                 MonotonicTime now, const std::set<ArrayId>& busy = {});
 
  private:
   using Place = std::pair<ArrayId, std::int64_t>;  // A layout, and a `ChunkKey::step` in it.
@@ -45,6 +47,8 @@ class LayoutSchedule {
   MonotonicTime period_began_ = MonotonicTime::min();
   std::array<std::map<ArrayId, RangeSet>, 2> written_;  // In this period, and the one before.
   std::map<Place, Wait> waits_;
+  std::map<ArrayId, std::int64_t> last_turns_;  // By layout.
+  std::int64_t turns_ = 0;
 };
 
 }  // namespace upwell

@@ -45,5 +45,20 @@ TEST(Slabs, TileTheRegionWithinTheMemory) {
   }
 }
 
+TEST(Slabs, MeetFewChunksOfEitherLayout) {
+  const Layout series{.rank = 3, .chunk_shape = {1024, 1, 1}, .fill_value = "a"};
+  const Layout maps{.rank = 3, .chunk_shape = {1, 3000, 3000}, .fill_value = "a"};
+  Box region;
+  for (const std::int64_t stop : {2, 3000, 3000}) region.push_back({0, stop});
+  for (Slabs slabs : {Slabs(series, maps, region, 1 << 28), Slabs(maps, series, region, 1 << 28)}) {
+    std::int64_t cells = 0;
+    while (const auto slab = slabs.Next()) {
+      ASSERT_LE((*slab)[1].count() * (*slab)[2].count(), 16'384);
+      cells += slab->cell_count();
+    }
+    EXPECT_EQ(cells, region.cell_count());
+  }
+}
+
 }  // namespace
 }  // namespace upwell
