@@ -1,15 +1,21 @@
-# Open: held parts stop all writers
+# Held parts stopped all writers
 
 **Found** on 0.3.0 by a tester, which was a model.
 
-**How it shows, and why.** One idle client with `hold_parts` stops every other user's writes, for up to six hours.
+**How it showed.** A user prepared parts under `hold_parts` until the disks were full, and idled. Everybody's writes
+failed for as long as it held them.
 
-A user who may write only in `scratch/ana` prepares parts under a hold until the nodes refuse
-more, and then does nothing. Its parts may take all the room for unarchived writes, and never
-expire. The model's writes fail for as long as it lives, here five times `write_window`, and
-`status` names no user. docs/wire.md, "Limits", and docs/security.md: a stuck or greedy
-connection cannot exhaust a node.
+**Cause.** Only the log's size bounded a hold.
 
-**Fix.** None has been tried yet.
+**Fix.** Each node counts prepared bytes by user and client. If another writer has waited a second for room that
+write-back cannot free, it gives up parts that are older than `write_window`, until those take a quarter of its journal.
+The largest user loses first, within it the largest client, and that keeps only its smallest parts. A client with many
+parts also cannot take the last room of small writes. A fixed cap was rejected, since it would refuse large atomic
+writes that harm nobody. Giving up only the excess failed: the parts that stayed were scattered over all segments, so no
+room came free. A node does not count parts that it staged before it restarted, and this needs level 4.
 
-**Test.** `tests/known_bugs/guards/held_parts_stop_all_writers.py`, expected to fail.
+**Test.** `test_parts_that_fill_the_disks_give_way_to_other_writers_and_small_ones_stay`, with large and with small
+parts. Both failed before.
+
+**Cost.** A long atomic write that holds over a quarter of a journal can fail with `TimedOut` when others need the room.
+Nothing of it commits.

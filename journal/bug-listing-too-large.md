@@ -1,27 +1,19 @@
-# Open: listing too large
+# A listing was too large
 
 **Found** on 0.3.0 by a tester, which was a model.
 
-**How it shows, and why.** With 5% of the catalog's limit in use, nobody can list the cluster, and the group cannot be
-deleted.
+**How it showed.** With 72 arrays of 500 kB of attributes, nobody could list the cluster or delete their group. With
+25,000 long-named snapshots, no snapshot could be opened or released.
 
-A user who may write only in `scratch/ana` makes 72 arrays with 500 kB of attributes each,
-within all limits. A listing is one message of at most 24 MiB, so the admin's `cluster.list()`,
-`upwell ls` and even `upwell delete scratch/ana --recursive` fail with "an answer ... is too
-large; ask for less". `status` gives no warning. docs/limits.md: the catalog holds 512 MiB. The
-control makes 8 arrays.
+**Cause.** A listing was one message of at most 24 MiB, and a client found a snapshot by listing them all.
 
-One user's snapshots make every named snapshot of the cluster unreadable and unreleasable, for
-good.
+**Fix.** A client asks for pages of 8 MiB. Each names its catalog by digest, and the node keeps that catalog for a
+minute, so all pages show one version. A node that lacks it starts again from the first page, and the client drops what
+it had. A node of 0.3.0 ignores the request for pages, and a client of 0.3.0 makes none, so both work as they did. A
+snapshot is looked up by its name. The list of users is still one message.
 
-A user who may write only in `scratch/ana` takes 25,000 named snapshots of its own array, with
-names of 1,022 bytes. That is 6% of the catalog's limit. To open or release a snapshot by name,
-a client lists all of them in one message, which now passes 24 MiB. So nobody can open the
-forecast's snapshot, and neither the user nor the admin can release any, even after the user is
-revoked and the cluster restarted. docs/limits.md: the catalog holds 512 MiB, named snapshots
-included, and any such name is safe; docs/security.md: the admin's token can release any
-snapshot.
+**Test.** `test_a_listing_that_passes_one_message_is_whole_and_of_one_version` and
+`test_snapshots_whose_names_pass_one_message_can_be_listed_opened_and_released`. Both failed before. The first did not
+until its arrays had different attributes, since equal ones compress.
 
-**Fix.** None has been tried yet.
-
-**Test.** `tests/known_bugs/guards/small_catalog_cannot_be_listed.py` and `tests/known_bugs/guards/many_snapshots_lock_all_snapshots.py`, expected to fail.
+**Cost.** A node keeps up to 64 earlier versions of the catalog, which share what has not changed.

@@ -148,6 +148,13 @@ std::shared_ptr<const ArrayEntry> Catalog::FindReadable(const ChunkKey& chunk) c
   return widest;
 }
 
+const std::string& Catalog::LatestName(std::uint64_t id, const std::string& seen) const {
+  if (const auto* array = arrays.Get(ArrayId{id})) return (*array)->spec.name;
+  if (const std::string* group = group_names_.Get(id)) return *group;
+  const std::string* last = history_.LastNameOf(id);
+  return last != nullptr ? *last : seen;
+}
+
 void Catalog::Preserve(const std::string& name, Version version) {
   if (!history_.IsSeen(name)) return;
   const ArrayId* id = names.Get(name);

@@ -109,6 +109,9 @@ class Catalog {
   std::shared_ptr<const ArrayEntry> Find(ArrayId id, const SnapshotEntry& snapshot) const;
   // The chunk's array in the present, or else in a snapshot. Null if all have freed the chunk.
   std::shared_ptr<const ArrayEntry> FindReadable(const ChunkKey& chunk) const;
+  // The name by which rights go, for an array or group that a snapshot knows as `seen`: its present
+  // one, or else the last that it had.
+  const std::string& LatestName(std::uint64_t id, const std::string& seen) const;
 
   // Keeps what the name stands for, if a snapshot sees that. Call it before an edit of that
   // version.
@@ -119,6 +122,7 @@ class Catalog {
   void PutSnapshot(const std::string& name, std::shared_ptr<const SnapshotEntry> snapshot);
   void PutFormer(FormerEntry former) { history_.Add(std::move(former)); }
   void Remove(ArrayId id);
+  void NoteDeleted(std::uint64_t id, const std::string& name) { history_.NoteDeleted(id, name); }
 
   // Visits the array or group of that name and all below it, or no more than `levels` below it, in
   // the present or in `snapshot`. "" stands above everything. Stops, and gives false, when `visit`

@@ -1,9 +1,11 @@
 #include "log/catalog_history.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "log/catalog_rules.h"
 #include "log/encoding.h"
+#include "log/references.h"
 #include "log/users.h"
 
 namespace upwell {
@@ -15,6 +17,10 @@ template <typename Key, typename Map>
 const FormerEntry* FirstAfter(const Map& entries, const Key& key, Version version) {
   const auto found = entries.lower_bound({key, After(version)});
   return found != entries.end() && found->first.first == key ? found->second.get() : nullptr;
+}
+
+ArrayId GroupIdOf(const FormerEntry& former) {
+  return ArrayId{former.group ? GroupIdIn(*former.group) : 0};
 }
 
 }  // namespace
@@ -47,6 +53,8 @@ void CatalogHistory::Add(FormerEntry former) {
   by_name_.Set({entry->name, entry->until}, entry);
   by_until_.Set({entry->until, entry->name}, entry);
   if (entry->array) by_id_.Set({entry->array->id(), entry->until}, entry);
+  if (const ArrayId id = GroupIdOf(*entry); id != ArrayId{})
+    groups_by_id_.Set({id, entry->until}, entry);
 }
 
 void CatalogHistory::Remove(const FormerEntry& former) {
@@ -55,6 +63,30 @@ void CatalogHistory::Remove(const FormerEntry& former) {
   by_name_.Erase({former.name, former.until});
   by_until_.Erase({former.until, former.name});
   if (former.array) by_id_.Erase({former.array->id(), former.until});
+  if (const ArrayId id = GroupIdOf(former); id != ArrayId{})
+    groups_by_id_.Erase({id, former.until});
+}
+
+// Each of its entries gets the name, since any of them may be the last that a snapshot sees.
+void CatalogHistory::NoteDeleted(std::uint64_t id, const std::string& name) {
+  std::vector<Entry> entries;
+  for (const ById* index : {&by_id_, &groups_by_id_}) {
+    for (auto entry = index->lower_bound({ArrayId{id}, Version{}});
+         entry != index->end() && entry->first.first == ArrayId{id}; ++entry) {
+      entries.push_back(entry->second);
+    }
+  }
+  if (std::ranges::all_of(entries, [&](const Entry& entry) { return entry->name == name; })) return;
+  for (const Entry& entry : entries) {
+    Remove(*entry);
+    Add({entry->name, entry->until, entry->array, entry->group, name});
+  }
+}
+
+const std::string* CatalogHistory::LastNameOf(std::uint64_t id) const {
+  const FormerEntry* former = FirstAfter(by_id_, ArrayId{id}, Version{});
+  if (former == nullptr) former = FirstAfter(groups_by_id_, ArrayId{id}, Version{});
+  return former == nullptr || former->last_name.empty() ? nullptr : &former->last_name;
 }
 
 const FormerEntry* CatalogHistory::At(const std::string& name, Version version) const {

@@ -20,6 +20,8 @@ struct FormerEntry {
   Version until{};  // The edit.
   std::shared_ptr<const ArrayEntry> array;
   std::shared_ptr<const Attributes> group;
+  // From level 4 on: what it was called when it was deleted, if it had been renamed before.
+  std::string last_name = {};
 };
 
 // A snapshot copies nothing. It is a version and a subject, the name of an array or a group. The
@@ -42,6 +44,11 @@ class CatalogHistory {
   bool IsSeen(const std::string& name) const { return NewestViewer(name, kLatest).has_value(); }
   void Add(FormerEntry former);
 
+  // Call when the array or group of that id is deleted.
+  void NoteDeleted(std::uint64_t id, const std::string& name);
+  // Null unless it was renamed and then deleted.
+  const std::string* LastNameOf(std::uint64_t id) const;
+
   // What a snapshot of that version sees under a name within its subject. Null: what is there now.
   const FormerEntry* At(const std::string& name, Version version) const;
   // The array's first former entry after that version, under any name. Null if it has none.
@@ -60,6 +67,7 @@ class CatalogHistory {
   PersistentMap<std::pair<std::string, Version>, bool> snapshots_;  // By subject.
   ByName by_name_;
   ById by_id_;
+  ById groups_by_id_;  // Groups take their ids from the same counter as arrays.
   PersistentMap<std::pair<Version, std::string>, Entry> by_until_;
   std::int64_t charge_bytes_ = 0;
   std::uint64_t digest_ = 0;

@@ -46,8 +46,9 @@ std::int64_t ChargeFor(const std::string& name, const SnapshotEntry& snapshot) {
 }
 
 std::int64_t ChargeFor(const FormerEntry& former) {
-  if (former.array) return ChargeFor(*former.array);
-  return ChargeFor(former.name, former.group ? *former.group : Attributes());
+  if (former.array) return ChargeFor(*former.array) + std::ssize(former.last_name);
+  return ChargeFor(former.name, former.group ? *former.group : Attributes()) +
+         std::ssize(former.last_name);
 }
 
 Status CheckLastingSize(const Catalog& catalog, Level level, std::int64_t grace_bytes) {
@@ -113,7 +114,7 @@ std::vector<std::size_t> SharedDimsOf(const ArraySpec& spec) {
 }
 
 // Only a refusal walks the group, to name two arrays that disagree.
-Status CheckSharedDims(const Catalog& catalog, const ArraySpec& changed) {
+Status CheckSharedDims(const Catalog& catalog, const ArraySpec& changed, const Rights& rights) {
   if (!catalog.DisagreesWithGroup(changed)) return {};
   const std::string prefix = ParentOf(changed.name) + "/";
   std::map<std::string_view, std::pair<std::int64_t, std::string_view>> seen;
@@ -124,6 +125,12 @@ Status CheckSharedDims(const Catalog& catalog, const ArraySpec& changed) {
     for (const std::size_t dim : SharedDimsOf(spec)) {
       const auto [length, holder] =
           seen.try_emplace(spec.dims[dim], spec.shape[dim], spec.name).first->second;
+      if (length != spec.shape[dim] && !(rights.MayRead(holder) && rights.MayRead(spec.name))) {
+        return Error(Code::kInvalidArgument,
+                     "'{}' would give a dimension another length than the other arrays of its "
+                     "group do; they must agree, so name the dimension differently",
+                     changed.name);
+      }
       if (length != spec.shape[dim]) {
         return Error(Code::kInvalidArgument,
                      "dimension '{}' would be {} long in '{}' but {} in '{}'; a group's arrays "

@@ -3,6 +3,7 @@
 
 #include "base/release.h"
 #include "log/catalog.h"
+#include "log/users.h"
 
 namespace upwell {
 
@@ -28,6 +29,7 @@ std::vector<std::string> CatalogWarnings(const Catalog& catalog, std::int64_t me
 // Arrays at the top level are unrelated. Those of a group share the dimensions that have names.
 std::vector<std::size_t> SharedDimsOf(const ArraySpec& spec);
 // Requires one of the catalog's arrays.
-Status CheckSharedDims(const Catalog& catalog, const ArraySpec& changed);
+Status CheckSharedDims(const Catalog& catalog, const ArraySpec& changed,
+                       const Rights& rights = Rights::ToRead());
 
 }  // namespace upwell

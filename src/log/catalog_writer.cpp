@@ -60,6 +60,7 @@ Status AddEntries(const pb::Catalog& entries, Catalog& catalog) {
   }
   for (const pb::FormerEntry& former : entries.history()) {
     FormerEntry entry{former.name(), Version{former.until()}};
+    entry.last_name = former.last_name();
     if (former.has_group()) entry.group = Share(former.group());
     if (former.has_array()) {
       UPWELL_LET(array, Share(former.array()));
@@ -164,6 +165,7 @@ void CatalogWriter::Add(const FormerEntry& former) {
   pb::FormerEntry* encoded = page_.add_history();
   encoded->set_name(former.name);
   encoded->set_until(Raw(former.until));
+  encoded->set_last_name(former.last_name);
   if (former.array) Encode(*former.array, encoded->mutable_array());
   if (former.group) Encode(*former.group, encoded->mutable_group()->mutable_attributes());
   Count(ChargeFor(former));

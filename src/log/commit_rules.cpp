@@ -106,7 +106,7 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
   for (const pb::Part& part : staged.parts()) {
     const auto array = catalog.Find(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
-    UPWELL_TRY(rights.CheckWrite(array->spec.name));
+    UPWELL_TRY(rights.CheckWriteFound(array->spec.name));
     UPWELL_LET(box, DecodeBox(part.box()));
     UPWELL_TRY(array->Admits(box));
     if (array->original != ArrayId{})

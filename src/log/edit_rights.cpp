@@ -7,7 +7,7 @@ namespace {
 
 Status CheckWrite(const Rights& rights, const Catalog& catalog, std::uint64_t id) {
   const auto array = catalog.Find(ArrayId{id});
-  return array ? rights.CheckWrite(array->spec.name) : Status();
+  return array ? rights.CheckWriteFound(array->spec.name) : Status();
 }
 
 // A lasting snapshot keeps data stored, so it takes a right to write: to its subject, or to its
@@ -16,7 +16,7 @@ Status CheckTake(const Rights& rights, const Catalog& catalog, const pb::Edit::T
   const auto array = catalog.Find(ArrayId{take.array()});
   if (take.array() != 0 && !array) return {};
   const std::string& subject = array ? array->spec.name : take.group();
-  UPWELL_TRY(rights.CheckRead(subject));
+  UPWELL_TRY(array ? rights.CheckReadFound(subject) : rights.CheckRead(subject));
   // Otherwise a reader could sit on the name that a writer is about to use.
   if (!take.lasting() && take.name().starts_with(kTemporaryPrefix)) return {};
   return rights.MayWrite(take.name()) ? Status() : rights.CheckWrite(subject);

@@ -57,7 +57,7 @@ class Editor {
         catalog_(result_.catalog) {}
 
   Status Apply(pb::Edit edit) {
-    if (state_.level >= Level::kRelease04) UPWELL_TRY(ResolveReferences(catalog_, edit));
+    if (state_.level >= Level::kRelease04) UPWELL_TRY(ResolveReferences(catalog_, rights_, edit));
     if (edit.has_take_snapshot() && !edit.take_snapshot().lasting()) {
       adds_passing_snapshot_ = true;
     } else if (edit.has_drop() || edit.has_unpublish() || edit.has_retain()) {
@@ -89,7 +89,7 @@ class Editor {
     for (const ArrayId id : edited_arrays_) {
       const auto array = catalog_.Find(id);
       if (!array) continue;
-      UPWELL_TRY(CheckSharedDims(catalog_, array->spec));
+      UPWELL_TRY(CheckSharedDims(catalog_, array->spec, rights_));
       UPWELL_TRY(CheckHoldsSource(*array));
     }
     if (state_.level >= Level::kRelease03 && !restores_) UPWELL_TRY(Expire());
@@ -138,7 +138,7 @@ class Editor {
         return CreateGroup(edit.create_group().name(), Decode(edit.create_group().attributes()));
       case pb::Edit::kRemove:
         result_.frees_data = true;
-        return Extract(edit.remove()).status();
+        return Delete(edit.remove());
       case pb::Edit::kRename:
         return Rename(edit.rename().from(), edit.rename().to());
       case pb::Edit::kSetAttributes:
@@ -310,6 +310,7 @@ class Editor {
     result_.frees_data = true;
     catalog_.Preserve(copy->spec.name, state_.version);
     catalog_.Remove(id);
+    NoteDeleted(Raw(id), copy->spec.name);
     return Revise(Raw(copy->original), [id](ArrayEntry& array) {
       std::erase_if(array.layouts, [id](const SecondLayout& layout) { return layout.id() == id; });
       return Status();
@@ -332,6 +333,17 @@ class Editor {
     }
     EndName(name);
     return part;
+  }
+
+  Status Delete(const std::string& name) {
+    UPWELL_LET(part, Extract(name));
+    for (const auto& array : part.arrays) NoteDeleted(Raw(array->id()), array->spec.name);
+    for (const auto& [group, attributes] : part.groups) NoteDeleted(GroupIdIn(*attributes), group);
+    return {};
+  }
+
+  void NoteDeleted(std::uint64_t id, const std::string& name) {
+    if (state_.level >= Level::kRelease04) catalog_.NoteDeleted(id, name);
   }
 
   void EndName(const std::string& name, EndedNames::Of kind = EndedNames::Of::kArrayOrGroup) {

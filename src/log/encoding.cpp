@@ -245,6 +245,7 @@ std::uint64_t DigestOf(const FormerEntry& former) {
   std::uint64_t seed = Raw(former.until);
   if (former.array) seed += DigestOf(*former.array);
   if (former.group) seed += DigestOf(former.name, *former.group);
+  if (!former.last_name.empty()) seed += Checksum(former.last_name);
   return Checksum(former.name, seed);
 }
 

@@ -169,6 +169,13 @@ Status TicketWasUsed() {
           Cause::kTicketUsed};
 }
 
+Status TicketWasGivenUp() {
+  return {Code::kTimedOut,
+          "a ticket was given up, as held parts filled a node's disk while other writers waited; "
+          "prepare the parts again, and commit fewer at once",
+          Cause::kTicketUsed};
+}
+
 bool WritesCells(const pb::Change& change) {
   return !change.parts().empty() || !change.prepared().empty() || !change.prepared_ids().empty();
 }

@@ -24,6 +24,7 @@ std::vector<WriteId> PreparedIds(const pb::Change& change);
 Result<pb::Prepared> UnpackPrepared(const pb::Change& change);
 
 Status TicketWasUsed();
+Status TicketWasGivenUp();
 
 // Whether a change, in either form, has cells of its own or prepared ones.
 bool WritesCells(const pb::Change& change);

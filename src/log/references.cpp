@@ -83,9 +83,12 @@ Result<std::string> Resolve(const Catalog& catalog, const Reference& reference,
                reference.name, kMaxNameBytes);
 }
 
-Status ResolveReferences(const Catalog& catalog, pb::Edit& edit) {
+Status ResolveReferences(const Catalog& catalog, const Rights& rights, pb::Edit& edit) {
   for (std::string* name : NameFieldsOf(edit)) {
-    UPWELL_LET(present, Resolve(catalog, Reference::Parse(*name)));
+    const Reference reference = Reference::Parse(*name);
+    UPWELL_LET(present, Resolve(catalog, reference));
+    if (present != reference.name + reference.below && reference.id != 0)
+      UPWELL_TRY(rights.CheckSeeFound(present));
     *name = present;
   }
   return {};

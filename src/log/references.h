@@ -25,6 +25,6 @@ Result<std::string> Resolve(const Catalog& catalog, const Reference& reference,
                             const SnapshotEntry* snapshot = nullptr);
 
 // Puts names in place of the edit's references.
-Status ResolveReferences(const Catalog& catalog, pb::Edit& edit);
+Status ResolveReferences(const Catalog& catalog, const Rights& rights, pb::Edit& edit);
 
 }  // namespace upwell

@@ -235,6 +235,24 @@ Status Rights::CheckWrite(std::string_view name) const {
   return {Code::kPermissionDenied, "this change needs a token that may write"};
 }
 
+Status Rights::CheckReadFound(std::string_view name) const {
+  UPWELL_TRY(CheckSeeFound(name));
+  return CheckRead(name);
+}
+
+Status Rights::CheckWriteFound(std::string_view name) const {
+  UPWELL_TRY(CheckSeeFound(name));
+  return CheckWrite(name);
+}
+
+Status Rights::CheckSeeFound(std::string_view name) const {
+  if (MaySee(name)) return {};
+  return Error(Code::kPermissionDenied,
+               "user '{}' may not read or write this array or group, which may have been renamed; "
+               "ask an admin for that right",
+               user_->user.name);
+}
+
 Result<std::string> Rights::Confine(const std::string& path) const {
   if (user_ == nullptr) return path;
   // Of nested places the outermost comes first, since it lets links lead furthest.

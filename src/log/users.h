@@ -75,6 +75,11 @@ class Rights {
 
   Status CheckRead(std::string_view name) const;
   Status CheckWrite(std::string_view name) const;
+  // For a name that was found by an id. The caller may not know it, since the array or group may
+  // have been renamed, so the refusal gives it only to one who may see it.
+  Status CheckReadFound(std::string_view name) const;
+  Status CheckWriteFound(std::string_view name) const;
+  Status CheckSeeFound(std::string_view name) const;
   Status CheckAdminister() const;
   // Gives the path of a source as nodes are to open it for this user, if it may attach from there.
   // For a user's folder, that is "PLACE/./REST": links are then followed only within the place.

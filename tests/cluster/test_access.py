@@ -241,3 +241,83 @@ def test_a_user_restores_into_its_own_group_and_no_other(cluster, tmp_path):
     cluster.run(*restore, "scratch/bo/again")
     assert (cluster.connect()["scratch/bo/again"][:] == 5).all()
     assert "may not write" in cluster.run(*restore, "forecast/notes", check=False).stderr
+
+
+@pytest.mark.parametrize("replaced", ["data/home/ana/results", "data/home/ana", "store"])
+def test_a_link_in_place_of_a_users_folder_leads_nowhere(make_cluster, tmp_path, replaced):
+    for root, value in (("data/home/ana", 1), ("data/private", 42)):
+        dataset = xr.Dataset({"v": (("time", "x"), np.full((2, 4), value))})
+        dataset.to_zarr(tmp_path / root / "results/a.zarr", zarr_format=2)
+    (tmp_path / "mount").symlink_to(tmp_path / "data")  # The operator's, outside the sources.
+    place = tmp_path / "mount/home/ana/results"
+    cluster = make_cluster(sources=tmp_path / "data")
+    ana = cluster.connect(credentials=add(cluster, "ana", "--write", "ana", "--attach", place))
+    upwell.attach_files(place / "a.zarr", ana, "ana/early", workers=1)
+    assert (ana["ana/early/v"][:] == 1).all()
+    cluster.connect().evict("disk")
+
+    below = {"data/home/ana/results": "results", "store": "results/a.zarr/v"}.get(replaced, "")
+    shutil.rmtree(tmp_path / "data/home/ana" / below)
+    (tmp_path / "data/home/ana" / below).symlink_to(tmp_path / "data/private" / below)
+    with pytest.raises((upwell.PermissionDenied, upwell.DataLoss), match="--attach"):
+        ana["ana/early/v"][:]
+    with pytest.raises(upwell.PermissionDenied):
+        upwell.attach_files(place / "a.zarr", ana, "ana/late", workers=1)
+
+
+def test_what_was_renamed_out_of_reach_stays_so_in_snapshots_once_it_is_deleted(cluster):
+    admin, guest = cluster.connect(), add(cluster, "guest", "--read", "public")
+    admin.create_group("public/set", attrs={"note": "secret"})
+    for name in ("public/draft", "public/set/v", "public/old"):
+        admin.create_array(name, 4, "i4")[:] = 42
+    cluster.run("snapshots", "--take", "nightly")
+    held = cluster.connect(credentials=guest).open("public/draft", snapshot="nightly")
+    admin.delete("public/old")
+
+    def check():
+        db = cluster.connect(credentials=guest)
+        assert db.open("public/old", snapshot="nightly")[0] == 42
+        for read in (
+            lambda: held[:],
+            lambda: db.open("public/draft", snapshot="nightly")[:],
+            lambda: db.open("public/set/v", snapshot="nightly")[:],
+        ):
+            with pytest.raises((upwell.PermissionDenied, upwell.NotFound)):
+                read()
+        assert not db.open("public/set", snapshot="nightly").attrs
+
+    admin.rename("public/draft", "private/draft")
+    admin.rename("public/set", "private/set")
+    check()
+    admin.delete("private")
+    check()
+    admin.flush()
+    cluster.down()
+    cluster.up()
+    check()
+    assert admin.open("public/draft", snapshot="nightly")[0] == 42
+
+
+def test_refusals_name_nothing_that_the_user_may_not_list(cluster):
+    admin = cluster.connect()
+    admin.create_array("shared/secret", 77, "u1", dims="x")
+    admin.create_array("own/set/v", 4, "u1")
+    rights = ("--read", "own", "--write", "own", "--write", "shared/mine")
+    ana = cluster.connect(credentials=add(cluster, "ana", *rights))
+    group, array = ana["own/set"], ana["own/set/v"]
+    admin.rename("own/set", "secret")
+    for refused in (
+        lambda: array[:],
+        lambda: array.__setitem__(0, 1),
+        lambda: array.resize((5,)),
+        lambda: array.snapshot(),
+        lambda: array.attrs.__setitem__("a", 1),
+        lambda: group.attrs.__setitem__("a", 1),
+        lambda: group.create_array("w", 1, "u1"),
+        lambda: group["v"],
+        lambda: ana.create_array("shared/mine", 3, "u1", dims="x"),
+    ):
+        with pytest.raises((upwell.PermissionDenied, upwell.InvalidArgument)) as refusal:
+            refused()
+        assert "secret" not in str(refusal.value)
+        assert "77" not in str(refusal.value)

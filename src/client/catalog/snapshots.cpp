@@ -13,6 +13,19 @@ namespace {
 
 constexpr Duration kRenewalPeriod = 5s;
 
+// All of them, or at least the one of that name.
+Task<Result<std::vector<SnapshotInfo>>> DescribeSnapshots(Client& client, std::string only) {
+  pb::DescribeRequest request;
+  request.set_list_snapshots(true);
+  request.set_only_snapshot(std::move(only));
+  UPWELL_CO_LET(found, co_await Describe(client, std::move(request)));
+  std::vector<SnapshotInfo> snapshots;
+  for (const auto& [name, snapshot] : found.catalog.snapshots) {
+    snapshots.push_back({name, Raw(snapshot->version), snapshot->lasting});
+  }
+  co_return snapshots;
+}
+
 }  // namespace
 
 Task<Result<SnapshotInfo>> TakeSnapshot(Client& client, ArrayId array, std::string group,
@@ -43,19 +56,12 @@ Task<Status> ReleaseSnapshot(Client& client, SnapshotInfo snapshot, bool* in_dou
 }
 
 Task<Result<std::vector<SnapshotInfo>>> ListSnapshots(Client& client) {
-  pb::DescribeRequest request;
-  request.set_list_snapshots(true);
-  UPWELL_CO_LET(found, co_await Describe(client, std::move(request)));
-  std::vector<SnapshotInfo> snapshots;
-  for (const auto& [name, snapshot] : found.catalog.snapshots) {
-    snapshots.push_back({name, Raw(snapshot->version), snapshot->lasting});
-  }
-  co_return snapshots;
+  return DescribeSnapshots(client, "");
 }
 
 Task<Result<SnapshotInfo>> FindSnapshot(Client& client, std::string name) {
   UPWELL_CO_TRY(CheckName(name));
-  UPWELL_CO_LET(snapshots, co_await ListSnapshots(client));
+  UPWELL_CO_LET(snapshots, co_await DescribeSnapshots(client, name));
   const auto found = std::ranges::find(snapshots, name, &SnapshotInfo::name);
   if (found == snapshots.end()) {
     co_return Error(Code::kNotFound, "there is no snapshot named '{}'", name);

@@ -23,6 +23,28 @@ Task<Status> Await(Client& client, typename M::Request request, MonotonicTime un
   }
 }
 
+// Joins the pages of one version. A node that does not have it starts the listing again.
+Task<Result<pb::DescribeResponse>> AskForAllPages(Client& client, pb::DescribeRequest request) {
+  constexpr std::string_view kWork = "read the catalog";
+  request.mutable_page();
+  pb::DescribeResponse whole;
+  for (Retry retry(client);;) {
+    UPWELL_CO_LET(page, co_await AskAnyNode<DescribeMethod>(client, request, kWork));
+    const bool began_again = !page.continues() && request.page().entries_before() > 0;
+    const bool is_last = !page.has_next_page();
+    *request.mutable_page() = page.next_page();
+    if (page.continues()) {
+      const auto reused_at = std::max(whole.catalog().reused_at(), page.catalog().reused_at());
+      whole.mutable_catalog()->MergeFrom(page.catalog());
+      whole.mutable_catalog()->set_reused_at(reused_at);
+    } else {
+      whole = std::move(page);
+    }
+    if (is_last) co_return whole;
+    if (began_again && retry.expired()) co_return retry.GiveUp(kWork);
+  }
+}
+
 // A name that was released and taken again means another snapshot.
 Task<Result<Description>> DescribeIn(Client& client, pb::DescribeRequest request,
                                      const std::optional<SnapshotInfo>& snapshot) {
@@ -54,7 +76,7 @@ Status Released(const SnapshotInfo& snapshot) {
 
 Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) {
   const Version known = client.view().catalog_position();
-  UPWELL_CO_LET(response, co_await AskAnyNode<DescribeMethod>(client, request, "read the catalog"));
+  UPWELL_CO_LET(response, co_await AskForAllPages(client, request));
   if (request.snapshot().empty()) {
     UPWELL_CO_TRY(client.view().NoteCatalog(Version{response.position()}, known));
   }

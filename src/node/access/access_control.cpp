@@ -26,8 +26,8 @@ Task<Result<Account>> AccessControl::FindUser(std::string token) {
                     .grant = entry->grant};
 }
 
-// Rights follow an array when it is renamed, also into its snapshots. Only one that has been
-// deleted goes by the name that the snapshot knows.
+// Rights follow an array when it is renamed, also into its snapshots. One that has been deleted
+// goes by its last name.
 Status AccessControl::Check(const Account& account, const Subject& subject) const {
   UPWELL_LET(rights, RightsOf(log_.state(), account));
   if (subject.array == ArrayId{} || rights.MayRead("")) return {};
@@ -40,7 +40,8 @@ Status AccessControl::Check(const Account& account, const Subject& subject) cons
     }
     array = present.Find(subject.array, **snapshot);
   }
-  return array ? rights.CheckRead(array->spec.name) : NoSuchArray(subject.array);
+  if (!array) return NoSuchArray(subject.array);
+  return rights.CheckReadFound(present.LatestName(Raw(subject.array), array->spec.name));
 }
 
 // This node may only be behind.

@@ -13,6 +13,8 @@ namespace {
 constexpr std::int64_t kMaxAwaitMs = 30'000;
 // About a millisecond's work. A larger listing is made on another thread.
 constexpr std::int64_t kMaxInlineListingBytes = 128 * kKiB;
+// With the entry that fills it, a page stays well within a message.
+constexpr std::int64_t kListingPageBytes = 8 * kMiB;
 
 pb::ClusterMap::NodeState StateOf(const LogState& state, const NodeEntry& node) {
   if (node.drained) return pb::ClusterMap::NODE_DRAINED;
@@ -65,6 +67,7 @@ CatalogService::CatalogService(const LogView& log, const NodeOptions& options, R
     : log_(log), options_(options), runtime_(runtime), barriers_(barriers), clock_(clock) {}
 
 void CatalogService::OnRecord() {
+  listed_.Expire(Now());
   if (std::exchange(seen_map_, log_.state().map_version) != log_.state().map_version)
     map_changed_.NotifyAll();
   if (seen_ == log_.state().catalog) return;
@@ -100,6 +103,12 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
                  .rights = rights};
   Answer<pb::DescribeResponse> answer;
   answer.message.set_position(Raw(log_.state().version));
+  if (request.has_page()) job.page_bytes = kListingPageBytes;
+  if (const pb::ListingPlace& page = request.page(); page.entries_before() > 0) {
+    if (auto kept = listed_.Find(page.catalog_digest())) job.catalog = std::move(kept);
+    answer.message.set_continues(job.catalog->digest() == page.catalog_digest());
+    if (answer.message.continues()) job.entries_before = page.entries_before();
+  }
   if (!request.snapshot().empty()) {
     const auto* snapshot = job.catalog->snapshots.Get(request.snapshot());
     if (snapshot == nullptr) {
@@ -117,6 +126,7 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
     const Reference reference{job.name.substr(0, cut), request.reference_id(),
                               job.name.substr(cut)};
     UPWELL_CO_LET(present, Resolve(*job.catalog, reference, job.snapshot.get()));
+    if (present != job.name) UPWELL_CO_TRY(rights.CheckSeeFound(present));
     UPWELL_CO_TRY(CheckName(present));
     job.name = present;
     answer.message.set_name(present);
@@ -128,17 +138,24 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
     const auto array = job.snapshot ? job.catalog->Find(id, *job.snapshot) : job.catalog->Find(id);
     if (!array) co_return NoSuchArray(id);
     Encode(*array, listing.add_arrays());
-  } else if (request.list_snapshots()) {
-    for (const auto& [called, snapshot] : job.catalog->snapshots) {
-      EncodeWithoutCopy(called, {snapshot->version, snapshot->lasting}, listing.add_snapshots());
-    }
+  } else if (const std::string& called = request.only_snapshot(); !called.empty()) {
+    if (const auto* found = job.catalog->snapshots.Get(called))
+      EncodeWithoutCopy(called, {(*found)->version, (*found)->lasting}, listing.add_snapshots());
   } else if (request.list_due_cycles()) {
     for (const auto& [group, unused] : job.catalog->with_due_cycles()) {
       if (rights.MayWrite(group)) listing.add_groups()->set_name(group);
     }
   } else {
     if (request.has_levels()) job.levels = std::min<std::uint32_t>(request.levels(), kMaxNameBytes);
-    listing = co_await List(std::move(job));
+    job.of_snapshots = request.list_snapshots();
+    const std::shared_ptr<const Catalog> catalog = job.catalog;
+    ListingPage page = co_await List(std::move(job));
+    listing = std::move(page.entries);
+    if (page.next) {
+      listed_.Keep(catalog, Now());
+      answer.message.mutable_next_page()->set_catalog_digest(catalog->digest());
+      answer.message.mutable_next_page()->set_entries_before(*page.next);
+    }
     if (!name.empty() && listing.ByteSizeLong() == 0) {
       co_return Error(Code::kNotFound, "there is no array or group '{}'", name);
     }
@@ -146,7 +163,7 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
   co_return answer;
 }
 
-Task<pb::Catalog> CatalogService::List(ListingJob job) {
+Task<ListingPage> CatalogService::List(ListingJob job) {
   if (auto listing = job.Run(kMaxInlineListingBytes)) co_return *std::move(listing);
   const Semaphore::Permit turn = co_await large_listings_.Acquire();
   co_return co_await runtime_.Offload([job = std::move(job)] { return job.Run().value(); });

@@ -30,7 +30,7 @@ class CatalogService {
  private:
   static constexpr std::int64_t kLargeListingsAtOnce = 2;
 
-  Task<pb::Catalog> List(ListingJob job);
+  Task<ListingPage> List(ListingJob job);
   // Answers once `holds` gives true for the catalog, or fails, or the time is up.
   Answered<AwaitStepMethod> Await(std::int64_t wait_ms,
                                   std::function<Result<bool>(const Catalog&)> holds);
@@ -41,6 +41,7 @@ class CatalogService {
   Barriers& barriers_;
   SecondClock& clock_;
   Semaphore large_listings_{kLargeListingsAtOnce};
+  ListedCatalogs listed_;
   std::shared_ptr<const Catalog> seen_;
   Signal catalog_changed_;
   Version seen_map_{};

@@ -1,13 +1,20 @@
-// Encodes the arrays and groups below a name, as far as the caller may see them.
+// Encodes the arrays and groups below a name, as far as the caller may see them, or the snapshots.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <optional>
 
+#include "base/time.h"
 #include "log/state.h"
 #include "wire/messages.pb.h"
 
 namespace upwell {
+
+struct ListingPage {
+  pb::Catalog entries;
+  std::optional<std::uint64_t> next;  // The next page's `entries_before`, if there is one.
+};
 
 // It owns all that it reads, so another thread may run it.
 struct ListingJob {
@@ -18,9 +25,28 @@ struct ListingJob {
   std::optional<int> levels;
   Users users;  // Keeps `rights` valid.
   Rights rights;
+  bool of_snapshots = false;
+  std::uint64_t entries_before = 0;  // Of those that the caller may see.
+  std::int64_t page_bytes = INT64_MAX;
 
-  // Gives nothing if its entries are charged more than `max_bytes`.
-  std::optional<pb::Catalog> Run(std::int64_t max_bytes = INT64_MAX) const;
+  // Gives nothing if the entries that it passes are charged more than `max_bytes`.
+  std::optional<ListingPage> Run(std::int64_t max_bytes = INT64_MAX) const;
+};
+
+// The catalogs whose listings have pages left, so that all pages show one version.
+class ListedCatalogs {
+ public:
+  void Keep(std::shared_ptr<const Catalog> catalog, MonotonicTime now);
+  // Null if it is not kept.
+  std::shared_ptr<const Catalog> Find(std::uint64_t digest) const;
+  void Expire(MonotonicTime now);
+
+ private:
+  struct Kept {
+    std::shared_ptr<const Catalog> catalog;
+    MonotonicTime used_at;
+  };
+  std::list<Kept> kept_;  // The last used is last.
 };
 
 }  // namespace upwell

@@ -14,6 +14,8 @@ namespace {
 constexpr std::int64_t kWeightsShareOfMemory = 16;
 constexpr std::int64_t kMostWeightBytes = kGiB;
 constexpr std::int64_t kEntryBytes = 256;
+// Of a chunk that is kept without its fill. No share of the memory counts these bytes.
+constexpr std::int64_t kMostSpreadBytes = 2 * kMiB;
 
 Status Malformed() { return {Code::kInvalidArgument, "malformed points or reduction"}; }
 
@@ -55,23 +57,50 @@ Status PlanPoints(const pb::ReadRequest& request, ReadPlan& plan) {
   return {};
 }
 
+// Halves the box until each part may be spread out in memory.
+std::vector<Box> SmallPartsOf(const Box& box, std::int64_t cell_bytes) {
+  std::vector<Box> parts;
+  for (std::vector<Box> rest{box}; !rest.empty();) {
+    Box first = rest.back();
+    rest.pop_back();
+    if (first.cell_count() == 1 || first.cell_count() * cell_bytes <= kMostSpreadBytes) {
+      parts.push_back(first);
+      continue;
+    }
+    int dim = 0;
+    while (first[dim].count() == 1) ++dim;
+    rest.push_back(first);
+    first[dim].stop = first[dim].start + first[dim].count() / 2 * first[dim].step;
+    rest.back()[dim].start = first[dim].stop;
+    rest.push_back(first);
+  }
+  return parts;
+}
+
 void FoldBlock(const Layout& layout, const Folder& folder, const Box& block, const double* weights,
                std::span<const ChunkCells> images, std::span<std::byte> out) {
   const Cuts cuts(layout, block);
-  const Bytes partials = cuts.size() > 1 ? Bytes::Allocate(out.size()) : Bytes();
-  if (cuts.size() > 1) std::ranges::fill(out, std::byte{});
+  Bytes partials;
   for (std::int64_t i = 0; i < cuts.size(); ++i) {
     const Cut cut = cuts[i];
-    Dense<const std::byte> cells{layout.BoxOf(cut.chunk), images[i].bytes().data()};
-    Bytes plain;
-    if (!images[i].is_plain()) {
-      plain = Bytes::Allocate(cut.box.cell_count() * layout.cell_bytes());
-      images[i].CopyTo(layout, cut.box, cells.box, cut.box, plain.mutable_data());
-      cells = {cut.box, plain.data()};
+    const std::vector<Box> parts =
+        images[i].is_plain() ? std::vector{cut.box} : SmallPartsOf(cut.box, layout.cell_bytes());
+    const bool merges = cuts.size() > 1 || parts.size() > 1;
+    if (merges && i == 0) {
+      partials = Bytes::Allocate(out.size());
+      std::ranges::fill(out, std::byte{});
     }
-    folder.Fold(cut.box, cells, {block, weights},
-                cuts.size() > 1 ? partials.mutable_data() : out.data());
-    if (cuts.size() > 1) folder.Merge({cut.box, partials.data()}, {block, out.data()});
+    for (const Box& part : parts) {
+      Dense<const std::byte> cells{layout.BoxOf(cut.chunk), images[i].bytes().data()};
+      Bytes plain;
+      if (!images[i].is_plain()) {
+        plain = Bytes::Allocate(part.cell_count() * layout.cell_bytes());
+        images[i].CopyTo(layout, part, cells.box, part, plain.mutable_data());
+        cells = {part, plain.data()};
+      }
+      folder.Fold(part, cells, {block, weights}, merges ? partials.mutable_data() : out.data());
+      if (merges) folder.Merge({part, partials.data()}, {block, out.data()});
+    }
   }
 }
 

@@ -142,7 +142,13 @@ pb::Batch Appender::TakeBatch() {
         return log_.machine().Decided(part).has_value();
       };
       if (std::ranges::any_of(ids, is_decided) && !Sabotaged("reuse-tickets")) {
-        entry.outcome.Set(Outcome{.status = TicketWasUsed()});
+        const bool given_up = std::ranges::any_of(ids, [this](WriteId part) {
+          const auto decided = log_.machine().Decided(part);
+          return decided && decided->status.code() == Code::kCancelled;
+        });
+        // A rank of a collective write has no ticket to prepare again.
+        const bool of_tickets = given_up && !entry.record.change().has_share();
+        entry.outcome.Set(Outcome{.status = of_tickets ? TicketWasGivenUp() : TicketWasUsed()});
         continue;
       }
       ids.push_back(id);

@@ -114,7 +114,7 @@ Task<Result<std::shared_ptr<const ArrayEntry>>> SourceService::FindWritable(Arra
   const auto array = log_.state().catalog->Find(id);
   if (!array) co_return NoSuchArray(id);
   UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
-  UPWELL_CO_TRY(rights.CheckWrite(array->spec.name));
+  UPWELL_CO_TRY(rights.CheckWriteFound(array->spec.name));
   co_return array;
 }
 
@@ -235,7 +235,7 @@ Answered<ListAttachedMethod> SourceService::ListAttached(const pb::ListAttachedR
   if (!array) array = AttachedIn(*log_.state().catalog)[id];  // A snapshot may still hold it.
   if (!array) co_return NoSuchArray(id);
   UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
-  UPWELL_CO_TRY(rights.CheckRead(array->spec.name));
+  UPWELL_CO_TRY(rights.CheckReadFound(log_.state().catalog->LatestName(Raw(id), array->spec.name)));
   if (!array->source) co_return NothingAttached(*array);
   const std::int64_t start = std::clamp<std::int64_t>(request.start(), 0, array->source->stop());
   std::int64_t next = start + kIndicesPerListing;

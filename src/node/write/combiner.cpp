@@ -42,7 +42,7 @@ Result<std::vector<PlannedChange::Part>> Combiner::Check(const pb::Change& write
     const auto array = log_.state().catalog->Find(ArrayId{part.array()});
     const auto box = DecodeBox(part.box());
     if (!array || !box.ok()) return unfit;
-    UPWELL_TRY(rights.CheckWrite(array->spec.name));
+    UPWELL_TRY(rights.CheckWriteFound(array->spec.name));
     UPWELL_TRY(write.has_share() ? CheckWithinLargestShape(*array->layout, *box)
                                  : array->Admits(*box));
     const std::int64_t bytes = BytesOf(*array->layout, *box);

@@ -27,7 +27,7 @@ Result<StageService::Named> StageService::PiecesNamedBy(const pb::StageRequest& 
   for (const pb::StageRequest::Pieces& part : request.pieces()) {
     const auto array = log_.state().catalog->Find(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
-    UPWELL_TRY(rights.CheckWrite(array->spec.name));
+    UPWELL_TRY(rights.CheckWriteFound(array->spec.name));
     const Layout& layout = *array->layout;
     UPWELL_LET(box, DecodeBox(part.selection().box()));
     // An append stages its pieces beyond the present shape, so only the commit checks that.
@@ -68,7 +68,8 @@ Task<Status> StageService::Copy(Named& named, Version began) {
     named.pieces.insert(named.pieces.end(), pieces.begin(), pieces.end());
   }
   if (fetched.ok()) co_return fetched;
-  if (log_.machine().Decided(named.pieces.front().key.write)) co_return TicketWasUsed();
+  if (const auto decided = log_.machine().Decided(named.pieces.front().key.write))
+    co_return decided->status.code() == Code::kCancelled ? TicketWasGivenUp() : TicketWasUsed();
   co_return began < log_.state().horizon ? Status(Code::kDataLoss, "the part has expired")
                                          : fetched;
 }
@@ -126,7 +127,7 @@ Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& reque
     }
     copies.push_back(Forward(request, copy, from, *named));
   }
-  if (copies.empty()) copies.push_back(Keep(request, from.account, *std::move(named)));
+  if (copies.empty()) copies.push_back(Keep(request, from, *std::move(named)));
   pb::StageResponse all;
   all.set_staged_at(Raw(kLatest));
   for (const auto& response : co_await WhenAll(std::move(copies))) {
@@ -184,7 +185,7 @@ Task<Result<pb::StageResponse>> StageService::Forward(const pb::StageRequest& re
     nothing.set_staged_at(Raw(kLatest));
     co_return nothing;
   }
-  if (member == log_.self()) co_return co_await Keep(part, from.account, std::move(its));
+  if (member == log_.self()) co_return co_await Keep(part, from, std::move(its));
   std::vector<Bytes> slices;
   for (const PeerPieces::Wanted& piece : its.pieces) {
     slices.push_back(piece.cells);
@@ -197,7 +198,7 @@ Task<Result<pb::StageResponse>> StageService::Forward(const pb::StageRequest& re
 }
 
 Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& request,
-                                                   const Account& account, Named named) {
+                                                   const Origin& from, Named named) {
   if (MemberId{request.member()} != log_.self())
     co_return Error(Code::kWrongNode, "this node has rejoined");
   const std::int64_t most_bytes = pieces_.most_bytes_per_write();
@@ -207,14 +208,19 @@ Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& reque
                     request.total_bytes(), options_.address, most_bytes);
   }
   const bool copies = request.copy_began() != 0;
-  UPWELL_CO_LET(entered, room_.Enter(request, named.bytes));
+  HeldParts& held = room_.held_parts();
+  const auto entered = room_.Enter(request, named.bytes);
+  if (!entered.ok()) held.NoteRefused(from, request.prepared());
+  UPWELL_CO_TRY(entered);
   std::optional<Semaphore::Permit> room;
   if (copies) {
     room = co_await memory_.Reserve(MemoryUse::kInbound, 2 * named.bytes);
     UPWELL_CO_TRY(co_await Copy(named, Version{request.copy_began()}));
   }
   std::vector<Piece> pieces;
+  std::int64_t stored_bytes = 0;
   for (auto& [key, size_bytes, cells] : named.pieces) {
+    stored_bytes += std::ssize(cells);
     const std::int64_t plain_bytes = std::ssize(cells) < size_bytes ? size_bytes : 0;
     pieces.push_back({.key = key, .cells = std::move(cells), .plain_bytes = plain_bytes});
   }
@@ -224,16 +230,18 @@ Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& reque
         const auto array = log_.state().catalog->Find(chunk.array);
         return array && log_.Owns(array->layout->ShardOf(chunk));
       },
-      entered ? room_.untouchable_bytes() : 0);
+      *entered || (request.prepared() && held.HasMany(from)) ? room_.untouchable_bytes() : 0);
+  if (!staged_at.ok()) held.NoteRefused(from, request.prepared());
   UPWELL_CO_TRY(staged_at);
+  if (request.prepared()) held.NotePrepared(IdOf(request), from, stored_bytes, *staged_at);
   // Before the receipt, and so before the commit: no reader may see the old cells after another has
   // seen the new.
   co_await leases_.EndOn(named.cuts);
   staged_bytes_ += named.bytes;
   pb::StageResponse response;
-  response.set_watched(entered != nullptr);
+  response.set_watched(*entered != nullptr);
   response.set_staged_at(Raw(*staged_at));
-  response.set_receipt(receipts_.Issue(request, *staged_at, account));
+  response.set_receipt(receipts_.Issue(request, *staged_at, from.account));
   co_return response;
 }
 

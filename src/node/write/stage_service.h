@@ -59,7 +59,7 @@ class StageService {
   Result<Named> PiecesNamedBy(const pb::StageRequest& request, const Account& account) const;
   Task<Result<pb::StageResponse>> Take(const pb::StageRequest& request, const Origin& from,
                                        Bytes cells, bool trusted);
-  Task<Result<pb::StageResponse>> Keep(const pb::StageRequest& request, const Account& account,
+  Task<Result<pb::StageResponse>> Keep(const pb::StageRequest& request, const Origin& from,
                                        Named named);
   Task<Result<pb::StageResponse>> Forward(const pb::StageRequest& request,
                                           const pb::StageRequest::Copy& copy, const Origin& from,

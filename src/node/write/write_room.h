@@ -4,6 +4,7 @@
 #include <map>
 
 #include "node/replica/appender.h"
+#include "node/write/held_parts.h"
 #include "node/write/piece_store.h"
 #include "rpc/reply.h"
 #include "wire/messages.pb.h"
@@ -29,6 +30,8 @@ class WriteRoom {
   std::int64_t untouchable_bytes() const;
 
   Answered<ReserveMethod> Reserve(const pb::ReserveRequest& request);
+
+  HeldParts& held_parts() { return held_parts_; }
 
  private:
   struct Write {
@@ -56,6 +59,7 @@ class WriteRoom {
   std::int64_t free_bytes_ = 0;
   std::uint64_t gains_ = 0;  // How often room has come free.
   std::map<WriteId, std::shared_ptr<Write>> writes_;
+  HeldParts held_parts_{log_, appender_, pieces_};
   Scope watching_;
 };
 
