@@ -6,6 +6,7 @@
 
 **Cause.** Each block committed by itself, before later ones had read.
 
-**Fix.** Data that reads its own target [goes in one commit](dask-and-xarray.md), and so has a commit's limits.
+**Fix.** At first, data that showed its target in its graph went in one commit. Now all blocks go through
+[a hidden copy](bug-persisted-region-reads-own-writes.md).
 
 **Test.** `test_blocks_never_read_what_other_blocks_have_overwritten` in `tests/python/test_neighbours.py`.

@@ -7,13 +7,12 @@
 
 **Cause.** [The check](bug-blocks-read-their-own-writes.md) looked for handles and URLs in the graph. A future shows neither.
 
-**Fix.** Data with futures goes in one commit if it fits. Larger data is waited for before the first block is written.
+**A fix that fell short.** Data with futures went in one commit if it fitted, and was otherwise waited for. That missed a
+user's function that opens the dataset by name, and cells in memory were still written before any block had read.
 
-**What is left.** A user's function that opens the dataset without a handle or URL in the graph is still missed, and that
-case of the test is expected to fail. Counting all unknown code would take commits by block from most who ask for them.
-Data that is too large for one commit can also be computed again from new cells, if a worker dies during the write.
+**Fix.** Nothing is guessed from the graph. Every block goes to [a hidden copy](bug-late-blocks-of-a-failed-write.md), and nothing is
+overwritten until all are there.
 
-**Cost.** Persisted data that fits one commit no longer appears block by block. With larger data, the call waits even with
-`compute=False`.
+**Cost.** That of the copy. Beside dask arrays, cells in memory now wait for the `Delayed` too.
 
-**Test.** `test_blocks_wait_for_hidden_reads_of_their_cells` in `tests/python/test_planned_writes.py`.
+**Test.** `test_blocks_wait_for_hidden_reads_of_their_cells` and the test after it, in `tests/python/test_planned_writes.py`.

@@ -11,12 +11,12 @@ appends, `mode="a"` and regions of a subgroup went into the old one. The `Delaye
 last commit compares the old dataset's arrays, shape versions, groups and attributes with those at the call. If it has
 gained any, the replacement is given up with `AlreadyExists`.
 
-**What is left.** Cells that are assigned through a handle meanwhile go to the old dataset, and are replaced with it. An
-array does not tell whether its cells have changed, and a listing before every assignment was judged too dear. The test
-of that case is expected to fail.
+That first fix missed cells that were assigned through a handle, since they change no listing. So the call now also leaves a watch
+on each old array, which the cluster ends at any write or edit, and the last commit depends on those watches. An array has only
+one, so a watch of `attach` or of another waiting replacement is shared while it holds.
 
 **Cost.** One more listing for each append or `mode="a"` by `to_upwell`, and for a new dataset inside a group. A `Delayed` that
 is never computed now blocks those too.
 
-**Test.** `test_a_dataset_that_waits_to_be_replaced_refuses_other_writes` and the test after it, in
+**Test.** `test_a_dataset_that_waits_to_be_replaced_refuses_other_writes` and the three tests after it, in
 `tests/python/test_planned_writes.py`.

@@ -1,9 +1,11 @@
 """Builds a dataset under a hidden name, and gives it its real name in one commit."""
 
 import contextlib
+import secrets
 import threading
 import uuid
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
@@ -11,6 +13,7 @@ from upwell import _attributes, _native
 from upwell._array import Array, open_arrays
 from upwell._catalog import Contents, exists
 from upwell._commit import Draft, commit
+from upwell._files import overwrites
 from upwell._session import Session
 from upwell.errors import AlreadyExists, Error, NotFound
 
@@ -46,6 +49,44 @@ def _outline(listing: _native.Listing) -> set[object]:
     return {*groups, *arrays}
 
 
+def _attempts(session: Session, note: str, value: str) -> dict[str, dict[str, str]]:
+    groups = session.list(STAGING_GROUP, levels=1).groups.items()
+    return {name: notes for name, notes in groups if _attributes.note(notes, note) == value}
+
+
+def _remove(session: Session, name: str) -> None:
+    with contextlib.suppress(NotFound):
+        commit(session, lambda draft: draft.edits.remove(name))
+
+
+def remove_attempts(session: Session, note: str, value: str) -> None:
+    for name in _attempts(session, note, value):
+        _remove(session, name)
+
+
+def clean_up(work: Callable[[], None]) -> None:
+    """After a failure, which it holds up only briefly."""
+    cleaner = threading.Thread(target=work, daemon=True)
+    cleaner.start()
+    cleaner.join(CLEANUP_WAIT_S)
+
+
+@dataclass(frozen=True)
+class Gate:
+    """An array that never grows. A commit that it guards fails with NotFound once it is gone."""
+
+    array: int
+    shape_version: int
+
+    @classmethod
+    def of(cls, array: Array) -> "Gate":
+        info = array._native.info()
+        return cls(info.id, info.shape_version)
+
+    def guard(self, draft: Draft) -> None:
+        draft.edits.expect_shape(self.array, self.shape_version)
+
+
 class Staging:
     """One attempt at making `target`. Its group keeps notes, and holds the dataset as "data"."""
 
@@ -53,7 +94,7 @@ class Staging:
         """Refuses at once a name that is taken or wrong. `target` may be a reference. `remedy` says
         how to ask for `replace`."""
         self._ref, target = target, session.name_of(target)
-        self._session, self._target = session, target
+        self.session, self.target = session, target
         self._replace, self._remedy = replace, remedy
         # The cluster gives the group the rights of the target that its name ends with.
         label = target.replace("%", "%25").replace("/", "%2F")
@@ -68,7 +109,7 @@ class Staging:
 
     def _taken(self) -> AlreadyExists:
         return AlreadyExists(
-            f"{self._target!r} exists already; pick another name, or {self._remedy}"
+            f"{self.target!r} exists already; pick another name, or {self._remedy}"
         )
 
     @property
@@ -78,15 +119,16 @@ class Staging:
     def _name(self, path: str) -> str:
         return f"{self._group}/data/{path}".removesuffix("/")
 
-    def _attempts(self) -> dict[str, dict[str, str]]:
-        groups = self._session.list(STAGING_GROUP).groups.items()
-        return {n: notes for n, notes in groups if _attributes.note(notes, "for") == self._target}
-
     def create(
-        self, groups: Mapping[str, dict[str, str]], arrays: Mapping[str, _native.ArraySpec]
+        self,
+        groups: Mapping[str, dict[str, str]],
+        arrays: Mapping[str, _native.ArraySpec],
+        notes: dict[str, str] | None = None,
     ) -> None:
-        client, batch, batch_bytes = self._session.writer(), _native.Transaction(), 0
-        batch.create_group(self._group, _attributes.encode({}, {"for": self._target}))
+        client, batch, batch_bytes = self.session.writer(), _native.Transaction(), 0
+        batch.create_group(
+            self._group, _attributes.encode({}, {"for": self.target}) | (notes or {})
+        )
         for path in [*sorted(groups), *arrays]:
             if batch_bytes > MAX_BATCH_BYTES:
                 client.commit(batch)
@@ -100,49 +142,85 @@ class Staging:
             batch_bytes += 1024 + sum(len(key) + len(value) for key, value in stored.items())
         client.commit(batch)
 
+    def open_gate(self) -> Gate:
+        """It closes at the latest when the attempt ends, in whatever way."""
+        spec = _native.ArraySpec()
+        spec.name, spec.shape, spec.dtype = f"{self._group}/gate", [1], "bool"
+
+        def build(draft: Draft) -> None:
+            draft.edits.set_attributes(0, self._group, {}, [])  # Or it would make the group anew.
+            draft.edits.create_array(_native.complete_spec(spec))
+
+        commit(self.session, build)
+        return Gate.of(Array(self.session, self.session.open_array(spec.name)))
+
+    def close_gate(self) -> None:
+        """Raises NotFound for all but one caller."""
+        commit(self.session, lambda draft: draft.edits.remove(f"{self._group}/gate"))
+
     def save(self, source: str, progress: Any) -> None:
         """Lets a later attempt from the same `source` go on from here."""
         notes = _attributes.encode({}, {"source": source, "progress": progress})
-        commit(self._session, lambda draft: draft.edits.set_attributes(0, self._group, notes, []))
+        commit(self.session, lambda draft: draft.edits.set_attributes(0, self._group, notes, []))
 
     def put_off(self) -> Callable[[], None]:
         """Notes that the target stays as it is for now, although its replacer has returned. Returns
         what finishes the attempt, or gives it up if the target has gained something by then."""
-        outline = _outline(self._session.list(self._target))
-        notes = _attributes.encode({}, {"put_off": True})
-        commit(self._session, lambda draft: draft.edits.set_attributes(0, self._group, notes, []))
-        return partial(self.finish, first=partial(self._check_nothing_gained, outline))
 
-    def _check_nothing_gained(self, outline: set[object], draft: Draft) -> None:
-        listing = self._session.list(self._target)
-        if not _outline(listing) <= outline:
+        def build(draft: Draft) -> Hook:
+            listing = self.session.list(self._ref)
+            key = self._watch_key(listing)
+            for info in listing.arrays:
+                draft.edits.watch(info.id, key)
+            notes = _attributes.encode({}, {"put_off": True, "watch": str(key)})
+            draft.edits.set_attributes(0, self._group, notes, [])
+            return partial(self._check_nothing_gained, _outline(listing), key)
+
+        return partial(self.finish, first=commit(self.session, build))
+
+    def _watch_key(self, listing: _native.Listing) -> int:
+        """An array has only one watch, so one that still holds is shared."""
+        others = _attempts(self.session, "for", self.target).values()
+        keys = [int(key) for notes in others if (key := _attributes.note(notes, "watch"))]
+        for key in [*keys, overwrites.watch_key(self.target, listing)]:
+            if overwrites.expect_unwritten(self.session, listing, key, Draft(0)):
+                return key
+        return secrets.randbits(64) | 1
+
+    def _check_nothing_gained(self, outline: set[object], key: int, draft: Draft) -> None:
+        listing = self.session.list(self._ref)
+        if not (
+            _outline(listing) <= outline
+            and overwrites.expect_unwritten(self.session, listing, key, draft)
+        ):
             self._give_up()
             raise AlreadyExists(
-                f"{self._target!r} has been written to since its replacement was asked for, so it "
+                f"{self.target!r} has been written to since its replacement was asked for, so it "
                 "stays; to replace it all the same, write the new dataset again"
             )
-        for info in listing.arrays:
-            draft.expect_shape(info)
 
     def resume(self, source: str) -> Any:
         """Takes over an attempt that saved `source` and returns its progress, or returns None.
         Attempts from other sources are given up."""
         progress = None
-        for name, notes in self._attempts().items():
+        for name, notes in _attempts(self.session, "for", self.target).items():
             if progress is None and _attributes.note(notes, "source") == source:
                 edits = _native.Transaction()
                 edits.rename(name, self._group)  # So its maker, if it still runs, cannot finish.
-                self._session.writer().commit(edits)
+                self.session.writer().commit(edits)
                 progress = _attributes.note(notes, "progress")
             else:
-                self._remove(name)
+                _remove(self.session, name)
         return progress
 
+    def array(self, path: str) -> Array:
+        return Array(self.session, self.session.open_array(self._name(path)))
+
     def arrays(self, paths: Iterable[str]) -> dict[str, Array]:
-        return open_arrays(self._session, {path: self._name(path) for path in paths})
+        return open_arrays(self.session, {path: self._name(path) for path in paths})
 
     def _publish(self, draft: Draft) -> None:
-        for info in self._session.list(self._group).arrays:
+        for info in self.session.list(self._group).arrays:
             if steps := info.spec.shape[info.order_dim]:
                 draft.edits.publish(info.id, 0, steps)
 
@@ -157,7 +235,7 @@ class Staging:
                 draft.edits.rename(self._name(path), f"{self._ref}/{path}")
             draft.edits.remove(self._group)
 
-        commit(self._session, build)
+        commit(self.session, build)
 
     def finish(
         self, *, publish: bool = True, first: Hook = lambda _: None, last: Hook = lambda _: None
@@ -169,27 +247,22 @@ class Staging:
             if publish:
                 self._publish(draft)
             if self._ref != _native.plain_name(self._ref):  # A handle's, which may have moved.
-                old = Contents.fetch(self._session, self._ref, levels=0)
-                self._target = old.name
+                old = Contents.fetch(self.session, self._ref, levels=0)
+                self.target = old.name
                 draft.edits.remove(old.name if old.lone else old.ref)
-            elif self._replace and exists(self._session, self._target):
-                draft.edits.remove(self._target)
-            draft.edits.rename(self._name(""), self._target)
+            elif self._replace and exists(self.session, self.target):
+                draft.edits.remove(self.target)
+            draft.edits.rename(self._name(""), self.target)
             draft.edits.remove(self._group)
             last(draft)
 
-        commit(self._session, build)
+        commit(self.session, build)
         with contextlib.suppress(Error):  # The dataset stands, whatever becomes of these.
-            for name in self._attempts():
-                self._remove(name)
-
-    def _remove(self, name: str) -> None:
-        with contextlib.suppress(NotFound):
-            commit(self._session, lambda draft: draft.edits.remove(name))
+            remove_attempts(self.session, "for", self.target)
 
     def _give_up(self) -> None:
         with contextlib.suppress(Error):  # The next attempt at this name removes what is left.
-            self._remove(self._group)
+            _remove(self.session, self._group)
 
     @contextlib.contextmanager
     def attempt(self, *, resumable: bool) -> Iterator[None]:
@@ -198,13 +271,11 @@ class Staging:
         try:
             yield
         except BaseException as error:
-            overtaken = isinstance(error, NotFound) and not exists(self._session, self._group)
+            overtaken = isinstance(error, NotFound) and not exists(self.session, self._group)
             if not resumable or (isinstance(error, ValueError) and not isinstance(error, Error)):
-                cleaner = threading.Thread(target=self._give_up, daemon=True)
-                cleaner.start()
-                cleaner.join(CLEANUP_WAIT_S)
+                clean_up(self._give_up)
             if overtaken or isinstance(error, AlreadyExists):
                 raise AlreadyExists(
-                    f"another client has made {self._target!r} meanwhile, or is making it"
+                    f"another client has made {self.target!r} meanwhile, or is making it"
                 ) from error
             raise

@@ -2,12 +2,15 @@
 
 import contextlib
 import itertools
+import threading
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 
 import dask
 import dask.array as da
+import dask.graph_manipulation
 import distributed
 import numpy as np
 import pytest
@@ -15,7 +18,9 @@ import xarray as xr
 
 import upwell
 from upwell import _commit, to_upwell
+from upwell._files import overwrites
 from upwell._staging import Staging
+from upwell._xarray.once import Once
 
 
 @pytest.fixture
@@ -276,10 +281,7 @@ def test_a_dataset_that_waits_to_be_replaced_refuses_other_writes(store, name, u
         lambda sea: sea.append({"time": 12, "v": 1}),
         lambda sea: sea.create_array("ice", 2, "f4", dims="time"),
         lambda sea: sea.attrs.update(title="new"),
-        pytest.param(
-            lambda sea: sea["v"].__setitem__(1, 5),
-            marks=pytest.mark.xfail(reason="an array does not tell whether its cells have changed"),
-        ),
+        lambda sea: sea["v"].__setitem__(1, 5),
     ],
 )
 def test_a_delayed_replacement_deletes_nothing_newer_than_itself(store, name, url, write):
@@ -291,21 +293,40 @@ def test_a_delayed_replacement_deletes_nothing_newer_than_itself(store, name, ur
     to_upwell(steps(6), f"{url}/sea", region="auto")
 
 
+def test_a_write_just_before_a_delayed_replacement_commits_is_kept(store, name, url, monkeypatch):
+    pending, publish = put_off(url), Staging._publish
+
+    def overtaken(*arguments):
+        store[name]["sea/v"][1] = 5
+        publish(*arguments)
+
+    monkeypatch.setattr(Staging, "_publish", overtaken)
+    with pytest.raises(upwell.AlreadyExists, match="has been written to since"):
+        pending.compute()
+    assert store[name]["sea/v"][:].tolist() == [1, 5]
+
+
+def test_a_delayed_replacement_ends_no_other_watch(store, name, url):
+    def replacement(value):
+        cells = da.ones(2).map_blocks(lambda block: block * value)
+        return to_upwell(steps(0, 6).assign(v=("time", cells)), url, mode="w", compute=False)
+
+    to_upwell(steps(0, 6), url)
+    _commit.commit(store._session, partial(overwrites.watch, store._session, name))
+    replacement(2)
+    assert overwrites.expect_untouched(store._session, name, _commit.Draft(0))
+    store[name]["v"][0] = 1
+    first, _ = replacement(3), replacement(4)
+    first.compute()
+    assert store[name]["v"][:].tolist() == [3, 3]
+
+
 def read_backwards(address, name, step):
     time.sleep(0.3 * step)  # Lets the other block be written first, if it may be.
     return read_by_name(address, name)[::-1][step : step + 1]
 
 
-@pytest.mark.parametrize(
-    "way",
-    [
-        "persisted",
-        "persisted and large",
-        pytest.param(
-            "by name", marks=pytest.mark.xfail(reason="the graph shows no such read", strict=False)
-        ),
-    ],
-)
+@pytest.mark.parametrize("way", ["persisted", "persisted and large", "by name"])
 def test_blocks_wait_for_hidden_reads_of_their_cells(store, name, url, workers, monkeypatch, way):
     to_upwell(steps(0, 6).assign(v=("time", [1.0, 2.0])), url)
     reads = [dask.delayed(read_backwards)(store.address, name, step) for step in range(2)]
@@ -316,6 +337,112 @@ def test_blocks_wait_for_hidden_reads_of_their_cells(store, name, url, workers, 
         cells = cells if way == "by name" else workers.persist(cells)
         to_upwell(xr.Dataset({"v": ("time", cells)}), url, mode="r+", atomic=False)
     assert store[name]["v"][:].tolist() == [2, 1]
+
+
+def test_cells_in_memory_wait_for_hidden_reads_too(store, name, url):
+    to_upwell(steps(0, 6, value=1).assign(u=("time", [2.0, 2.0])), url)
+    old_v = da.from_delayed(dask.delayed(read_by_name)(store.address, name), (2,), float)
+    to_upwell(steps(0, 6, value=2).assign(u=("time", old_v)), url, mode="r+", atomic=False)
+    assert (store[name]["u"][0], store[name]["v"][0]) == (1, 2)
+    assert not store._session.list(".staging").arrays
+
+
+class Straggler:
+    """Two blocks of sevens. At first, one fails while the other is slow. Later they are eights."""
+
+    def __init__(self):
+        self.began, self.go, self.failed = threading.Event(), threading.Event(), False
+
+    def __call__(self, block, block_id):
+        if self.failed:
+            return block + 8
+        if block_id[0] == 0:
+            self.began.set()
+            self.go.wait(60)
+            return block + 7
+        self.began.wait(60)
+        self.failed = True
+        raise OSError("a source is away")
+
+
+@pytest.mark.parametrize("then", ["write", "retry"])
+@pytest.mark.parametrize(
+    "how", [{"mode": "w"}, {"mode": "a"}, {"region": "auto", "atomic": False}, {}]
+)
+def test_late_blocks_of_a_failed_write_land_nowhere(store, name, url, how, then):
+    if how:
+        to_upwell(steps(0, 6)[["time"] if how == {"mode": "a"} else ["v"]], url)
+    slow = Straggler()
+    cells = da.zeros(2, chunks=1).map_blocks(slow, meta=np.empty(0), name=uuid.uuid4().hex)
+    pending = to_upwell(steps(0, 6).assign(v=("time", cells)), url, compute=False, **how)
+    with ThreadPoolExecutor(4) as pool:
+        with pytest.raises(OSError, match="is away"):
+            pending.compute(scheduler=pool)
+        if then == "retry":
+            pending.compute()
+        else:
+            store[name]["v"][:] = 8
+        slow.go.set()
+    assert store[name]["v"][:].tolist() == [8, 8]
+    if then == "write":
+        store.delete(".staging")
+
+
+@pytest.mark.parametrize("how", [{"mode": "w"}, {"mode": "r+", "atomic": False}])
+def test_a_block_that_was_paused_and_run_elsewhere_lands_nowhere(store, name, url, how):
+    late = []
+
+    def run_twice(function, *arguments):
+        late.append(partial(function, *arguments))
+        return function(*arguments)
+
+    def scheduler(graph, keys, **options):
+        return dask.local.get_async(submit, 1, graph, keys, chunksize=1)
+
+    def submit(function, *arguments):
+        (future := Future()).set_result(run_twice(function, *arguments))
+        return future
+
+    to_upwell(steps(0, 6), url)
+    with dask.config.set(scheduler=scheduler):
+        to_upwell(steps(0, 6, value=7).chunk(time=1), url, **how)
+    store[name]["v"][:] = 8
+    for task in late:
+        with contextlib.suppress(upwell.NotFound):
+            task()
+    assert store[name]["v"][:].tolist() == [8, 8]
+
+
+def test_a_copy_that_dask_runs_again_stops_the_first(store, name, url, workers, monkeypatch):
+    paused, go, ended, write = *(threading.Event() for _ in range(3)), _commit.Draft.write
+    finish = Once.finish
+
+    def pause(draft, info, *arguments):
+        if info.spec.name == f"{name}/v" and not paused.is_set():
+            paused.set()
+            go.wait(60)
+        write(draft, info, *arguments)
+
+    def noting(*arguments):
+        is_first = not paused.is_set()
+        try:
+            finish(*arguments)
+        finally:
+            if is_first:
+                ended.set()
+
+    to_upwell(steps(0, 6), url)
+    monkeypatch.setattr(_commit.Draft, "write", pause)
+    monkeypatch.setattr(Once, "finish", noting)
+    pending = to_upwell(steps(0, 6, value=7).chunk(), url, mode="r+", atomic=False, compute=False)
+    first = workers.compute(pending)
+    assert paused.wait(60)
+    with pytest.raises(upwell.OutcomeUnknown):
+        workers.compute(dask.graph_manipulation.clone(pending)).result()
+    store[name]["v"][:] = 8
+    go.set()
+    assert ended.wait(60) and first.exception()
+    assert store[name]["v"][:].tolist() == [8, 8]
 
 
 @pytest.mark.parametrize(

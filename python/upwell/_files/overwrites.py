@@ -14,7 +14,7 @@ from upwell.errors import ShapeChanged
 ATTACHED_NOTE = _attributes.encode({}, {"attached": True})
 
 
-def _key(name: str, listing: _native.Listing) -> int:
+def watch_key(name: str, listing: _native.Listing) -> int:
     """Groups have no watches, so their attributes go into the arrays'."""
     groups = sorted((at.removeprefix(name), sorted(a.items())) for at, a in listing.groups.items())
     return int.from_bytes(hashlib.sha256(repr(groups).encode()).digest()[:8], "little") | 1
@@ -22,14 +22,22 @@ def _key(name: str, listing: _native.Listing) -> int:
 
 def watch(session: Session, name: str, draft: Draft) -> None:
     """Marks the dataset as it will be after the draft, under whatever name, as its files'."""
-    key = _key(name, listing := session.list(name))
+    key = watch_key(name, listing := session.list(name))
     for info in listing.arrays:
         draft.edits.watch(info.id, key)
 
 
 def expect_untouched(session: Session, name: str, draft: Draft) -> bool:
     """Whether nobody has changed the dataset since. If so, the draft fails once somebody does."""
-    key, probe = _key(name, listing := session.list(name)), _native.Transaction()
+    listing = session.list(name)
+    return expect_unwritten(session, listing, watch_key(name, listing), draft)
+
+
+def expect_unwritten(session: Session, listing: _native.Listing, key: int, draft: Draft) -> bool:
+    """Whether all its arrays have this watch. If so, the draft fails once one has lost it."""
+    if not listing.arrays:
+        return True
+    probe = _native.Transaction()
     for info in listing.arrays:
         probe.expect_unwritten(info.id, key)
     try:

@@ -18,9 +18,10 @@ from upwell._staging import Staging
 from upwell._withdrawn import withdrawn_steps
 from upwell._xarray.coding import CODING_KEYS
 from upwell._xarray.comparing import Update
+from upwell._xarray.copying import write_through_copy
 from upwell._xarray.encoding import Encoded, encode_new
 from upwell._xarray.parts import Write
-from upwell._xarray.storing import Label, may_read, write_in_blocks
+from upwell._xarray.storing import Label, may_read, write_hidden
 from upwell._xarray.updating import agreed_labels, check_size, staged, write_later
 from upwell.errors import Error, InvalidArgument, NotFound
 
@@ -77,7 +78,7 @@ def _write(
             later.append((array, box, cells))
         else:
             now[path] = array, box, cells
-    write_in_blocks(list(now.values())).compute()
+    write_hidden(staging, list(now.values()))
     labels = {join(path, str(name)) for path, dataset in tree.items() for name in dataset.coords}
     infos = [array._native.info() for array in arrays.values()]
     lengths = {info.id: info.spec.shape[info.order_dim] for info in infos}
@@ -101,13 +102,15 @@ def _publish(session: Session, lengths: Mapping[int, int]) -> None:
     commit(session, build)
 
 
-def _deferred(writes: list[Write], labels: list[Label], last: Callable[[], object]) -> Any:
+def _deferred(
+    staging: Staging, writes: list[Write], labels: list[Label], last: Callable[[], object]
+) -> Any:
     """It follows a commit, and so must not fail."""
     with contextlib.suppress(Error):
         for array in [*(array for array, *_ in writes), *(label.array for label in labels)]:
             array._native.refresh()  # A node of 0.3.0 finds a pickled handle by its name.
     lazy = [write for write in writes if isinstance(write[2], da.Array)]
-    return write_in_blocks(lazy, labels, last)
+    return write_through_copy(staging.session, staging.target, lazy, labels, last)
 
 
 def create(
@@ -129,9 +132,9 @@ def create(
         lazy = [cells for *_, cells in later]
         if replace and may_read(lazy, session.name_of(name)) and exists(session, name):
             # The old cells must last until the new ones have been computed from them.
-            return _deferred(later, labels, staging.put_off())
+            return _deferred(staging, later, labels, staging.put_off())
         staging.finish(publish=compute)
-    return None if compute else _deferred(later, labels, publish)
+    return None if compute else _deferred(staging, later, labels, publish)
 
 
 def _merged_attributes(
@@ -227,4 +230,4 @@ def add(
 
         staging.merge(encoded, update, publish=False)
     # New variables may be computed from the cells that are to be overwritten.
-    return None if compute else write_later(plan, _deferred(later, labels, publish))
+    return None if compute else write_later(plan, _deferred(staging, later, labels, publish))

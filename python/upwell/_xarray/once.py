@@ -34,7 +34,7 @@ class Once:
         if (client := _scheduler()) is not None:
             client.set_metadata(self._key, state)
 
-    def is_done(self) -> bool:
+    def _is_done(self) -> bool:
         """Raises if nobody can tell."""
         if (state := self._state()) == "begun":
             raise OutcomeUnknown(
@@ -44,7 +44,7 @@ class Once:
 
     def finish(self, commit: Callable[[], object] | None = None) -> None:
         """Call in the write's last task."""
-        if self.is_done():
+        if self._is_done():
             return
         if commit is not None:
             self._note("begun")

@@ -44,9 +44,13 @@ class _Target:
         return array._session.writer().prepare(edits)
 
 
-def _stage(target: _Target, cells: Any, offsets: tuple[int, ...], shape: tuple[int, ...]) -> bytes:
+def check_block(cells: Any, shape: tuple[int, ...]) -> None:
     if np.shape(cells) != shape:
         raise ValueError(f"dask promised a block of shape {shape}, but made {np.shape(cells)}")
+
+
+def _stage(target: _Target, cells: Any, offsets: tuple[int, ...], shape: tuple[int, ...]) -> bytes:
+    check_block(cells, shape)
     return target(cells, offsets)
 
 

@@ -3,25 +3,24 @@
 import gc
 import hashlib
 import itertools
-import sys
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from types import BuiltinFunctionType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, Protocol
 
 import dask.array as da
 import numpy as np
-from dask.delayed import delayed
 
 from upwell import _native
 from upwell._array import Array
-from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order
+from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, shape_of_box
 from upwell._cluster import URL_SCHEME, Cluster
-from upwell._commit import Draft, check_write_size, commit
+from upwell._commit import Draft, commit
 from upwell._group import Group
 from upwell._interrupts import threads
-from upwell._xarray.once import Once
+from upwell._staging import Staging
+from upwell._xarray.parts import Write
 
 WRITE_THREADS = 8
 # Code that reads only what it is given, and the parts of it that open things by name.
@@ -66,59 +65,67 @@ class Label:
         self._shape_version = info.shape_version
 
 
-class _Window:
+class Guard(Protocol):
+    def guard(self, draft: Draft) -> None:
+        """Adds a condition to the commit of a block, or raises."""
+
+
+class Window:
     """A region of an array, as a target for dask. Writes need no lock, however they line up."""
 
-    def __init__(self, array: Array, box: Box, labels: Sequence[Label], once: Once) -> None:
-        self._array, self._box, self._labels, self._once = array, box, labels, once
+    def __init__(self, array: Array, box: Box, guards: Sequence[Guard]) -> None:
+        self._array, self._box, self._guards = array, box, guards
 
     def __dask_tokenize__(self) -> str:
         return uuid.uuid4().hex  # Dask must not skip a write because it has seen the same before.
 
+    def place(self, key: Box) -> Box:
+        return _inside(self._box, key)
+
+    def parts(self, key: Box, goal_bytes: int = BLOCK_BYTES) -> Iterator[Box]:
+        shape, array = shape_of_box(key), self._array
+        block = grown(array.chunks, shape, array.dtype.itemsize, goal_bytes)
+        return (_inside(key, part) for part in boxes(shape, block))
+
     def __setitem__(self, key: Box, cells: Any) -> None:
-        if self._once.is_done():
-            return
-        cells, box = np.asarray(cells), _inside(self._box, key)
+        cells, box = np.asarray(cells), self.place(key)
         # Dask's chunks may be larger than a node's memory.
-        block = grown(self._array.chunks, cells.shape, cells.itemsize, 4 * BLOCK_BYTES)
-        for part in boxes(cells.shape, block):
+        for part in self.parts(_whole(cells), 4 * BLOCK_BYTES):
             commit(self._array._session, partial(self._write, _inside(box, part), cells[part]))
 
     def _write(self, box: Box, cells: Any, draft: Draft) -> None:
-        for label in self._labels:
-            label.guard(draft)
+        for guard in self._guards:
+            guard.guard(draft)
         draft.write(draft.info(self._array._native), box, cells)
 
 
-def write_in_blocks(
-    writes: list[tuple[Array, Box, Any]],
-    labels: Sequence[Label] = (),
-    last: Callable[[], object] | None = None,
-) -> Any:
-    """Writes NumPy cells now, and returns a `Delayed` that writes the dask arrays and then calls
-    `last`. Each block commits only under the same `labels`."""
-    once = Once()
-    lazy = [write for write in writes if isinstance(write[2], da.Array)]
-    tasks = (
-        (_Window(array, box, labels, once), part, cells[(*part, ...)])
-        for array, box, cells in writes
-        if not isinstance(cells, da.Array)
-        for part in boxes(
-            cells.shape, grown(array.chunks, cells.shape, cells.itemsize, BLOCK_BYTES)
-        )
-    )
+def _whole(cells: Any) -> Box:
+    return tuple(slice(0, length) for length in cells.shape)
+
+
+def in_threads(work: Callable[..., object], tasks: Iterable[tuple[Any, ...]]) -> None:
     with threads(WRITE_THREADS) as pool:
-        for _ in in_order(pool, _Window.__setitem__, tasks, 2 * WRITE_THREADS):
+        for _ in in_order(pool, work, tasks, 2 * WRITE_THREADS):
             pass
-    windows: list[Any] = [_Window(array, box, labels, once) for array, box, _ in lazy]
-    sources = [cells for *_, cells in lazy]
-    stored = da.store(sources, windows, lock=False, compute=False) if lazy else ()
-    return delayed(_finished)(once, last, stored)
 
 
-def _finished(once: Once, last: Callable[[], object] | None, writes: object) -> None:
-    """Depends on every write, and holds nothing."""
-    once.finish(last)
+def write_from_memory(writes: list[Write], guards: Sequence[Guard] = ()) -> None:
+    windows = ((Window(array, box, guards), cells) for array, box, cells in writes)
+    tasks = (
+        (window, part, cells[(*part, ...)])
+        for window, cells in windows
+        for part in window.parts(_whole(cells))
+    )
+    in_threads(Window.__setitem__, tasks)
+
+
+def write_hidden(staging: Staging, writes: list[Write]) -> None:
+    """Fills its arrays. A block that comes after they have got their names is refused."""
+    write_from_memory([write for write in writes if not isinstance(write[2], da.Array)])
+    if lazy := [write for write in writes if isinstance(write[2], da.Array)]:
+        gate = staging.open_gate()
+        windows: list[Any] = [Window(array, box, [gate]) for array, box, _ in lazy]
+        da.store([cells for *_, cells in lazy], windows, lock=False)
 
 
 def _referents(holder: Any) -> list[Any]:
@@ -179,31 +186,3 @@ def may_read(arrays: list[da.Array], name: str) -> bool:
         _overlaps(_name_read(part), name) if _is_source(part) else not _is_plain(part)
         for part in _parts(arrays)
     )
-
-
-def _reads_own_writes(writes: list[tuple[Array, Box, Any]]) -> bool:
-    """Whether a block could read cells that another has overwritten. A snapshot's never change."""
-    lazy = [cells for *_, cells in writes if isinstance(cells, da.Array)]
-    sources = filter(_is_source, _parts(lazy))
-    live = [s for s in sources if isinstance(s, str) or s._session.snapshot is None]
-    names = {array.name for array, *_ in writes}
-    return any(_overlaps(read, name) for read in map(_name_read, live) for name in names)
-
-
-def can_go_in_blocks(writes: list[tuple[Array, Box, Any]]) -> bool:
-    """Whether each block may commit by itself. Nobody can tell what a persisted array reads, so it
-    goes in one commit if it fits, and is otherwise waited for here."""
-    size_bytes = sum(cells.nbytes for *_, cells in writes)
-    if _reads_own_writes(writes):
-        remedy = "these cells are computed from those that they replace, so read a snapshot"
-        check_write_size(size_bytes, remedy)
-        return False
-    distributed = sys.modules.get("distributed")
-    lazy = [cells for *_, cells in writes if isinstance(cells, da.Array)]
-    if distributed is None or not (futures := distributed.futures_of(lazy)):
-        return True
-    if size_bytes <= _native.MAX_BYTES_PER_WRITE:
-        return False
-    with futures[0].client.as_current():
-        distributed.wait(futures)
-    return True

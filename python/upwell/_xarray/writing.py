@@ -13,9 +13,9 @@ from upwell._commit import after_commit
 from upwell._group import Group
 from upwell._staging import check_no_frame_waits
 from upwell._xarray.comparing import Update
+from upwell._xarray.copying import write_region_in_blocks
 from upwell._xarray.creating import Layout, add, create
 from upwell._xarray.encoding import check_encoding
-from upwell._xarray.storing import can_go_in_blocks, write_in_blocks
 from upwell._xarray.updating import agreed_labels, append, write_atomically, write_later
 from upwell.errors import AlreadyExists
 
@@ -58,9 +58,10 @@ def to_upwell(
 
     `append_dim` adds steps in one commit and returns their indices; the first append makes the
     dataset. `region` (slices by dimension, or "auto") overwrites cells in one commit, or with
-    `atomic=False` in one for each block. Both write straight from dask's workers, keep the stored
-    units and packing, and refuse values that those cannot hold, and coordinates that differ. An
-    append repeats a label of an axis whose labels are unique only with `repeat_labels`.
+    `atomic=False` in one for each block, once all are computed. Both write straight from dask's
+    workers, keep the stored units and packing, and refuse values that those cannot hold, and
+    coordinates that differ. An append repeats a label of an axis whose labels are unique only with
+    `repeat_labels`.
 
     With `compute=False`, dask arrays are left to the returned `Delayed`. A new dataset then appears
     at once, with fill in their place, as a frame for regions. It replaces an old one only once they
@@ -111,7 +112,6 @@ def to_upwell(
     if region is None:
         return add(session, contents, tree, layout, compute=compute)
     plan = Update(session, contents, tree, "compare" if region else "write", region).plan()
-    if not atomic and can_go_in_blocks(plan.writes):
-        pending = write_in_blocks(plan.writes, agreed_labels(plan))
-        return pending.compute() if compute else pending
+    if not atomic:
+        return write_region_in_blocks(session, plan.writes, agreed_labels(plan), compute=compute)
     return write_atomically(plan) if compute else write_later(plan)
