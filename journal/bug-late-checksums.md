@@ -10,7 +10,8 @@ survey in the background could also replace a batch's checksums by its own fewer
 
 **Fix.** Once the dataset stands, `attach` waits until the nodes have taken the missing checksums. A read loads its
 batch's checksums whatever the stamp says. A survey adds to what is stored. [The earlier choice](changed-sources.md)
-remains as `--checksum-later`, since a petabyte would take days.
+remained for a while as `--checksum-later`, since a petabyte takes days. But it missed a change that kept a file's size and times, as
+one through a memory map in a tmpfs does, so it was removed before any release had it.
 
 **Cost.** Attaching reads a source in a directory once, and visits each chunk's place even if the store is sparse. The
 second script's 1,000 chunks of 64 MiB took 122 s on a machine with a load of over 100. That is past the script's
@@ -19,7 +20,7 @@ one more object from the archive, and so does each first read of a chunk that ha
 
 **Test.** `test_a_large_source_has_its_checksums_when_attach_returns` in `tests/cluster/test_source_guards.py`, and
 the scenario `Attached.AStoredChecksumFindsDamageUnderTheOldStampAfterARestart`. Three tests of the time before a
-checksum now pass `checksum_later`. No test covers two surveys at once, and they can still collide between one load
+checksum now interrupt the wait. No test covers two surveys at once, and they can still collide between one load
 and one store.
 
 `--trust-times` still accepts whatever the user vouches for. A Zarr array that 0.2.0 attached goes by times until
@@ -29,5 +30,5 @@ the promise that old data opens.
 A call that may take an hour, as this one may, did not probe its node for that hour. It now does after a minute, so
 that a hung node cannot hold `attach` up. That came from reading, and has no test.
 
-`test_a_change_that_keeps_a_files_size_and_times_is_noticed_before_its_checksum` in `tests/cluster/test_open_bugs.py`
-shows what `--checksum-later` still misses, and is expected to fail.
+`test_a_change_that_keeps_a_files_size_and_times_is_noticed` in `tests/cluster/test_attached.py` makes such a change. The name still
+appears before the wait, so an `attach` that is killed then leaves a dataset that lacks checksums.

@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 import zlib
 from pathlib import Path
@@ -303,6 +304,29 @@ def too_large_to_checksum(path, kind):
     return path
 
 
+def attach_interrupted(db, source, name):
+    """As by Ctrl-C while it waits for the checksums."""
+    with (
+        mock.patch("upwell._files.attaching._take_checksums", side_effect=KeyboardInterrupt),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        attach(db, source, name)
+    return db[name]
+
+
+def test_a_change_that_keeps_a_files_size_and_times_is_noticed(make_cluster):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        cluster = make_cluster(sources=folder, scrub_rate="10KiB/s")
+        mapped = np.memmap(too_large_to_checksum(Path(folder, "in"), "zarr"), "f4")
+        mapped[0] = 2  # In a tmpfs, further writes to this page leave the file's times alone.
+        with pytest.raises(TypeError):
+            attach(cluster.connect(), Path(folder, "in"), "d", checksum_later=True)
+        array = attach(cluster.connect(), Path(folder, "in"), "d")["v"]
+        mapped[0] = 9
+        with pytest.raises(upwell.DataLoss):
+            array[1, 0, 0]
+
+
 def turn_twos_into_nines(file):
     old, cells = file.stat(), [np.full(1024, value, "f4").tobytes() for value in (2, 9)]
     file.write_bytes(file.read_bytes().replace(*cells))
@@ -315,7 +339,7 @@ def test_a_file_that_is_touched_before_it_has_a_checksum_needs_a_users_word(
 ):
     cluster = make_cluster(sources=folder, scrub_rate="10KiB/s")
     file = too_large_to_checksum(folder / "in", kind)
-    array = attach(cluster.connect(), folder / "in", "d", checksum_later=True)["v"]
+    array = attach_interrupted(cluster.connect(), folder / "in", "d")["v"]
     array[2, 0, 0] = -1
     file.chmod(0o400)
     for call in (lambda: array[1], lambda: upwell.refresh_files(array)):
@@ -330,7 +354,7 @@ def test_a_file_that_is_touched_before_it_has_a_checksum_needs_a_users_word(
 def test_a_large_source_gets_checksums_that_last(make_cluster, folder, kind, how, tmp_path):
     cluster = make_cluster(sources=folder, scrub_rate="10KiB/s" if how == "refresh" else "100GiB/s")
     file = too_large_to_checksum(folder / "in", kind)
-    group = attach(cluster.connect(), folder / "in", "d", checksum_later=True)
+    group = attach_interrupted(cluster.connect(), folder / "in", "d")
     if how == "refresh":
         upwell.refresh_files(group)
     wait_until(lambda: list(cluster.dir.glob("archive/manifests/*-0000000000000000")), 60)
@@ -352,7 +376,7 @@ def test_a_large_source_gets_checksums_that_last(make_cluster, folder, kind, how
 @pytest.mark.parametrize("kind", ["zarr", "netcdf"])
 def test_a_large_file_that_is_rewritten_under_its_old_time_gives_an_error(db, folder, kind):
     file = too_large_to_checksum(folder / "in", kind)
-    array = attach(db, folder / "in", "d", checksum_later=True)["v"]
+    array = attach_interrupted(db, folder / "in", "d")["v"]
     turn_twos_into_nines(file)
     for call in (lambda: array[1], lambda: upwell.refresh_files(array), lambda: array[1]):
         with pytest.raises(upwell.DataLoss, match="has changed"):

@@ -5,14 +5,11 @@ The README's known issues describe them.
 
 import contextlib
 import subprocess
-import tempfile
-from pathlib import Path
 
 import numpy as np
 import pytest
 import xarray as xr
 from harness import BINARY, free_ports, wait_until
-from test_attached import attach, too_large_to_checksum
 
 import upwell
 
@@ -81,15 +78,3 @@ def test_a_refused_drain_retires_no_node_while_another_is_down_and_draining(clus
         refused = cluster.run("drain", cluster.status()["nodes"][0]["machine"], check=False)
         assert "fewer than two nodes" in refused.stderr
         assert states()[:3] == ["up"] * 3
-
-
-@pytest.mark.xfail(reason="only a checksum from before the change could tell", strict=False)
-def test_a_change_that_keeps_a_files_size_and_times_is_noticed_before_its_checksum(make_cluster):
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        cluster = make_cluster(sources=folder, scrub_rate="10KiB/s")
-        mapped = np.memmap(too_large_to_checksum(Path(folder, "in"), "zarr"), "f4")
-        mapped[0] = 2  # In a tmpfs, further writes to this page leave the file's times alone.
-        array = attach(cluster.connect(), Path(folder, "in"), "d", checksum_later=True)["v"]
-        mapped[0] = 9
-        with contextlib.suppress(upwell.DataLoss):
-            assert array[1, 0, 0] == 2

@@ -160,7 +160,6 @@ def attach_files(
     discard_writes: bool = False,
     append: bool = False,
     finished: bool = False,
-    checksum_later: bool = False,
     dim: str | None = None,
     keep_order: bool = False,
     skip: Collection[str] = (),
@@ -178,7 +177,7 @@ def attach_files(
     A new store needs `finished` only if its last step lacks a chunk that its first has.
     `replace` refuses an attached dataset that has been written or edited, unless `discard_writes`.
     Once the dataset stands, the nodes read the new cells for their checksums. The call waits for
-    that, unless `checksum_later`.
+    that.
     """
     if append and replace:
         raise ValueError("an attach either appends or replaces; pass only one of them")
@@ -221,8 +220,7 @@ def attach_files(
                 check()
                 watch = functools.partial(overwrites.watch, session, staging.hidden_name)
                 staging.finish(first=check_replaceable, last=watch)
-    if not checksum_later:
-        _take_checksums(session, name, known, progress)
+    _take_checksums(session, name, known, progress)
     return cluster[name]
 
 

@@ -110,9 +110,6 @@ def _parser() -> argparse.ArgumentParser:
         ("--trust-times", "with --refresh: vouch for files of the same size and modification time"),
         # Accepts missing cells, which a writer that is halfway leaves too. For when it has ended.
         ("--finished", "the store's writer has ended, so missing cells are final"),
-        # Saves reading the source, which takes days for a petabyte. Until the nodes have read it, a
-        # touched file is refused and damage may pass. See journal/bug-late-checksums.md.
-        ("--checksum-later", "do not wait for the checksums of a source that is too large to read"),
         ("--discard-writes", "let --replace discard writes to NAME"),
     ]:
         adds["attach"](flag, action="store_true", help=text)
