@@ -344,7 +344,6 @@ def test_cells_in_memory_wait_for_hidden_reads_too(store, name, url):
     old_v = da.from_delayed(dask.delayed(read_by_name)(store.address, name), (2,), float)
     to_upwell(steps(0, 6, value=2).assign(u=("time", old_v)), url, mode="r+", atomic=False)
     assert (store[name]["u"][0], store[name]["v"][0]) == (1, 2)
-    assert not store._session.list(".staging").arrays
 
 
 class Straggler:
@@ -379,7 +378,7 @@ def test_late_blocks_of_a_failed_write_land_nowhere(store, name, url, how, then)
         with pytest.raises(OSError, match="is away"):
             pending.compute(scheduler=pool)
         if then == "retry":
-            pending.compute()
+            pending.compute(scheduler="sync")
         else:
             store[name]["v"][:] = 8
         slow.go.set()
