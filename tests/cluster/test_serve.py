@@ -15,7 +15,8 @@ CELLS = np.arange(1, 4 * 6000 + 1, dtype="f4").reshape(4, 6000)
 
 @pytest.fixture
 def cluster(make_cluster):
-    cluster = make_cluster(nodes=2, tls="on")
+    # A prefetch could bring a chunk back while `lose` is at work.
+    cluster = make_cluster(nodes=2, tls="on", prefetch="off")
     for name in ("public/sst", "secret/sst"):
         array = cluster.connect().create_array(
             name, CELLS.shape, "f4", dims=("time", "x"), chunks=(1, 6000)
