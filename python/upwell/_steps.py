@@ -1,10 +1,16 @@
-"""Checks the steps, windows and timeouts that callers give."""
+"""Checks the steps, windows and timeouts that callers give, and tells which steps show."""
 
 import math
 import operator
+from collections.abc import Iterable, Sequence
 from datetime import timedelta
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 from upwell import _native
+from upwell._fills import fill_of
 
 
 def checked_step(step: int) -> int:
@@ -59,3 +65,26 @@ def wait_limit(timeout_s: float | None) -> timedelta | None:
     if timeout_s is None or timeout_s == math.inf:
         return None
     return timedelta(seconds=max(timeout_s, 0))
+
+
+def steps_in(runs: Iterable[_native.Range]) -> list[int]:
+    return [step for run in runs for step in range(run.start, run.stop)]
+
+
+def stale_steps(info: _native.ArrayInfo) -> list[int]:
+    """Those that a late variable has withdrawn and not written again. They show as fill, since the
+    model may have gone on without it."""
+    return sorted({*steps_in(info.withdrawn)} - {*steps_in(info.rewritten)}) if info.late else []
+
+
+def blank(
+    cells: NDArray[Any],
+    spec: _native.ArraySpec,
+    taken: Sequence[Sequence[int]],
+    steps: Sequence[int],
+) -> NDArray[Any]:
+    """Puts fill in those steps. `taken` are the cells' indices along each dimension."""
+    if steps:
+        axis = spec.dims.index(spec.order)
+        np.moveaxis(cells, axis, 0)[np.isin(taken[axis], steps)] = fill_of(spec)
+    return cells

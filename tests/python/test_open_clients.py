@@ -7,8 +7,11 @@ import pytest
 import xarray as xr
 import zarr
 from served import needs, serving, tool
+from test_open_datasets import with_late_variable
 
 import upwell
+from upwell._serving import dap, views, zarr_store
+from upwell._serving.addresses import Address
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -117,6 +120,46 @@ def test_cdo_knows_the_missing_cells_of_an_unpacked_series(server, store, name, 
     upwell.import_files(tmp_path, store, name, workers=2)
     means = tool("cdo", "-s", "output", "-fldmean", server.with_password(f"/dap/{name}"))
     assert means.stdout.split() == ["15", "15"]
+
+
+@pytest.mark.parametrize("view", ["", "/published"])
+def test_a_late_variable_is_served_without_its_withdrawn_cells(server, store, name, view):
+    with_late_variable(store, name)["diag"][2] = 44
+    with server.netcdf(f"{view}/dap/{name}") as file:
+        file.set_auto_mask(False)
+        for data in (file, server.zarr(f"{view}/zarr/{name}")):
+            np.testing.assert_array_equal(data["diag"][:, 0], [0, 12, 44, np.nan])
+
+
+def on_a_mesh(url):
+    coords = {"time": [0, 6], "lat": ("x", [1.0, 2.0])}
+    data = xr.Dataset({"v": (("time", "x"), np.ones((2, 2)))}, coords)
+    upwell.to_upwell(data.assign(other=("y", [0.0])), url)
+
+
+@pytest.mark.parametrize("key", ["/zarr/{}/v/c/0/0", "/dap/{}/v.dods?v[0][0]"])
+def test_an_array_is_refused_once_any_of_its_labels_has_changed(server, store, name, url, key):
+    on_a_mesh(url)
+    store[name].delete("other")
+    assert server.get(key.format(name))[0] == 200
+    store[name]["lat"][:] = [2, 1]
+    assert server.get(key.format(name))[0] == 410
+    at = server.current(f"/zarr/{name}/v").partition("/zarr")[0]
+    assert server.get(at + key.format(name))[0] == 200
+
+
+@pytest.mark.parametrize("protocol", [zarr_store, dap])
+def test_labels_that_change_during_a_request_fail_it(store, name, url, monkeypatch, protocol):
+    def overtaken(*arguments):
+        store[name]["time"][0] = 3
+        store[name]["v"][0] = 3
+        return views.read_cells(*arguments)
+
+    on_a_mesh(url)
+    monkeypatch.setattr(protocol, "read_cells", overtaken)
+    address = Address.parse(f"/dap/{name}.dods" if protocol is dap else f"/zarr/{name}/v/c/0/0")
+    with pytest.raises(upwell.Dropped, match="instead"):
+        protocol.answer(views.Query(store._session, address, "v[0][0]", ""))
 
 
 @pytest.mark.xfail(strict=True, reason="no request of Zarr says which read it belongs to")

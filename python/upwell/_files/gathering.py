@@ -1,7 +1,7 @@
 """Chooses what an export holds: an array or a group, and its coordinates from the groups above."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
 from upwell import _attributes, _native
@@ -51,7 +51,18 @@ def _coordinates(root: Contents, above: Contents) -> dict[str, _native.ArrayInfo
 
 def gather(session: Session, name: str, levels: int | None = None) -> tuple[Contents, str]:
     """What to export, and the reference of the highest group that it draws on."""
-    root = Contents.fetch(session, name, levels)
+    return with_coordinates(session, Contents.fetch(session, name, levels))
+
+
+def _reused_at(session: Session, root: Contents, above: Contents, labels: Iterable[str]) -> int:
+    """That of `above` also covers arrays that are nothing to `root`."""
+    if above.reused_at <= root.reused_at:
+        return root.reused_at
+    own = (session.list(above.arrays[name].spec.name, levels=0).reused_at for name in labels)
+    return max(root.reused_at, *own)
+
+
+def with_coordinates(session: Session, root: Contents) -> tuple[Contents, str]:
     top, parent = root.ref, root.name
     while parent := parent.rpartition("/")[0]:
         try:
@@ -64,6 +75,7 @@ def gather(session: Session, name: str, levels: int | None = None) -> tuple[Cont
                 names = " ".join([*_listed(attributes), *loose])
                 attributes = attributes | _attributes.encode({"coordinates": names})
             root = replace(root, attributes=attributes, arrays=root.arrays | found, lone=False)
+            root = replace(root, reused_at=_reused_at(session, root, above, found))
             top = above.ref
     return root, top
 

@@ -4,7 +4,7 @@ import bisect
 import hashlib
 import json
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -17,18 +17,15 @@ from upwell._blocks import BLOCK_BYTES, Box, boxes, grown
 from upwell._catalog import Contents
 from upwell._fills import MARKER_KEYS, cf_attrs, has_time_units, markers
 from upwell._spec import shape_of
+from upwell._steps import blank, stale_steps, steps_in
 from upwell._withdrawn import Withdrawn
 from upwell.errors import Dropped
 
 Indices = Sequence[int]  # They rise.
 
 
-def _steps_in(runs: Iterable[_native.Range]) -> Indices:
-    return [step for run in runs for step in range(run.start, run.stop)]
-
-
 def _without(indices: range, runs: list[_native.Range] | None) -> Indices:
-    return np.setdiff1d(indices, _steps_in(runs), assume_unique=True).tolist() if runs else indices
+    return np.setdiff1d(indices, steps_in(runs), assume_unique=True).tolist() if runs else indices
 
 
 def _as_key(indices: Indices) -> Any:
@@ -102,8 +99,7 @@ class Outgoing(Described):
                     f"export others, as with --select {spec.order}={run.stop}:"
                 )
         usual = _attributes.note(spec.attributes, "deflate", spec.codec != "none")
-        blank = _steps_in(info.withdrawn if info.late else [])
-        return cls(spec, array, taken, usual if compress is None else compress, blank)
+        return cls(spec, array, taken, usual if compress is None else compress, stale_steps(info))
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -127,10 +123,7 @@ class Outgoing(Described):
         key = tuple(map(_as_key, taken))
         is_plain = all(isinstance(item, slice) for item in key)
         cells = np.asarray(self.array[(*key, ...)] if is_plain else self.array.oindex[key])
-        if self.blank:
-            axis = self.spec.dims.index(self.spec.order)
-            np.moveaxis(cells, axis, 0)[np.isin(taken[axis], self.blank)] = self.array.fill_value
-        return cells
+        return blank(cells, self.spec, taken, self.blank)
 
 
 def unlimited_dims(group: Contents) -> list[str]:

@@ -26,7 +26,7 @@ from upwell._serving.dap_types import (
     quoted,
     variable_names,
 )
-from upwell._serving.views import PLAIN_TEXT, Query, Reply, Steps, read_cells
+from upwell._serving.views import PLAIN_TEXT, Query, Reply, Steps, fetch_dated, read_cells
 from upwell.errors import (
     Dropped,
     InvalidArgument,
@@ -241,8 +241,12 @@ def _data(query: Query, name: str) -> Reply:
     if is_small and len(selection) == 1 and not query.address.published:
         # Clients mostly ask for this. One read is atomic without a snapshot's two commits.
         with contextlib.suppress(ShapeChanged):
-            parts = dataset.data(selection, lambda id_: shared_handle(query.session, id_)._native)
-            return Reply("application/octet-stream", [*parts])
+            parts = [
+                *dataset.data(selection, lambda id_: shared_handle(query.session, id_)._native)
+            ]
+            # Its labels may have changed since the listing, and the cells with them.
+            query.address.check(fetch_dated(query.session, name, levels=1))
+            return Reply("application/octet-stream", parts)
     rest, start, size = _in_snapshot(query, name, dataset), [], 0
     for part in rest:
         start.append(part)

@@ -10,9 +10,11 @@ from numpy.typing import NDArray
 
 from upwell import _native
 from upwell._catalog import Contents, join
+from upwell._files.gathering import with_coordinates
 from upwell._serving.addresses import Address
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
+from upwell._steps import blank, stale_steps
 from upwell.errors import Dropped, NotFound, OutOfRange
 
 PLAIN_TEXT = "text/plain; charset=utf-8"
@@ -110,7 +112,16 @@ def read_cells(array: _native.Array, info: _native.ArrayInfo, taken: list[range]
     cells = np.empty([*map(len, taken)], info.spec.dtype)
     box = [(r.start, r[-1] + 1 if r else r.stop, r.step) for r in taken or [range(1)]]
     array.read(np.array([box], np.int64), cells, info.shape_version)
-    return cells
+    return blank(cells, info.spec, taken, stale_steps(info))
+
+
+def fetch_dated(session: Session, name: str, levels: int | None = None) -> Contents:
+    """A listing's `reused_at` covers only the coordinates of dimensions. This adds the other labels
+    that the groups above have for it, such as a mesh's latitudes."""
+    found = Contents.fetch(session, name, levels)
+    if session.snapshot is not None:
+        return found
+    return replace(found, reused_at=with_coordinates(session, found)[0].reused_at)
 
 
 def _now(address: Address, found: Contents) -> Address:
@@ -120,7 +131,7 @@ def _now(address: Address, found: Contents) -> Address:
 
 
 def current(query: Query) -> Reply:
-    found = Contents.fetch(query.session, query.address.path.rstrip("/"))
+    found = fetch_dated(query.session, query.address.path.rstrip("/"))
     return Reply(PLAIN_TEXT, [f"{_now(query.address, found)}\n".encode()])
 
 
@@ -132,7 +143,7 @@ def index(query: Query) -> Reply:
         if (path := group.name if group.lone else join(group.name, name)).startswith("."):
             continue
         with contextlib.suppress(NotFound):  # It has gone meanwhile.
-            found = Contents.fetch(query.session, path)
+            found = fetch_dated(query.session, path)
             kinds = [
                 _now(kind, found) for kind in (zarr, dap, replace(dap, published=True, first=0))
             ]

@@ -29,8 +29,9 @@ from upwell._files.outgoing import plain
 from upwell._fills import fill_of
 from upwell._serving.callers import shared_handle
 from upwell._serving.unpacking import Unpacked
-from upwell._serving.views import Query, Reply, Steps, read_cells
+from upwell._serving.views import Query, Reply, Steps, fetch_dated, read_cells
 from upwell._spec import shape_of
+from upwell._steps import blank, stale_steps
 from upwell.errors import (
     InvalidArgument,
     LimitExceeded,
@@ -159,7 +160,7 @@ def _spelled(path: str) -> str:
 
 def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str, Any]]:
     """Those of a group and all below it, at one version, by their relative paths."""
-    query.address.check(top := Contents.fetch(query.session, name))
+    query.address.check(top := fetch_dated(query.session, name))
     groups = dict(top.walk())
     if sum(len(group.arrays) for group in groups.values()) > MAX_CONSOLIDATED_ARRAYS:
         raise LimitExceeded(
@@ -195,6 +196,7 @@ def _steps_beside(query: Query, array: Contents) -> Steps:
 def _document(query: Query, name: str, wanted: str) -> Any:
     node, version = Contents.fetch(query.session, name, levels=0), 3 if wanted == "zarr.json" else 2
     if node.lone:
+        query.address.check(fetch_dated(query.session, name, levels=0))
         (info,) = node.arrays.values()
         return _array_documents(query, info, _steps_beside(query, node), version).get(wanted)
     if wanted == "zarr.json":
@@ -245,13 +247,18 @@ def _cells(query: Query, node: Contents, position: list[int]) -> tuple[Any, list
             return read_cells(array._native, info, taken), chunks
     cells = np.asarray(array[(*(slice(span.start, span.stop) for span in taken), ...)])
     # It may have been withdrawn and written again meanwhile.
-    _steps_beside(query, Contents.fetch(query.session, node.name, levels=0)).check(info, shown)
-    return cells, chunks
+    _steps_beside(query, now := Contents.fetch(query.session, node.name, levels=0)).check(
+        info, shown
+    )
+    stale = {step for one in (info, *now.arrays.values()) for step in stale_steps(one)}
+    return blank(cells, info.spec, taken, [*stale]), chunks
 
 
 def _chunk(query: Query) -> Any:
     node, key = _find_chunk(query)
     cells, chunks = _cells(query, node, [*map(int, re.findall(_NUMBER, key))])
+    # Its labels may have changed since the listing, and the cells with them.
+    query.address.check(fetch_dated(query.session, node.name, levels=0))
     (info,) = node.arrays.values()
     form = _form(_Coding(info.spec))
     if cells.shape != tuple(chunks):

@@ -55,12 +55,15 @@ def _on_nodes(array: xr.DataArray, statistic: str, dims: set[Hashable], weights:
     if weights is not None:
         weights = Accessor(weights)._as_weights([names[dim] for dim in weights.dims])
     with contextlib.suppress(ValueError, OverflowError):  # The nodes refuse what is past a limit.
+        layers = Layers.of(lazy_data(array.variable))
+        guard = layers.cells.guard if layers else None
+        before = guard and guard.restarts()
         values = _weighing.reduce(
             box.session, box.array, statistic, over, box.index, weights, box.coding
         )
-        if (layers := Layers.of(lazy_data(array.variable))) and layers.cells.guard:
-            layers.cells.guard.check(box.array.refresh(), box.index)
-        return values
+        if guard:
+            guard.check(box.array.refresh(), box.index)
+        return values if before == (guard and guard.restarts()) else None
     return None
 
 

@@ -139,6 +139,9 @@ def _decode(
 ) -> xr.Dataset:
     arrays, variables = contents.open(session), {}
     guards = restarts.of(contents, arrays) if session.snapshot is None else {}
+    published = steps.keys() & contents.sizes().keys() if session.snapshot is None else set()
+    for dim in published:
+        guards = {name: RestartGuard() for name in contents.along(dim)} | guards
     specs = {name: info.spec for name, info in contents.ordered_arrays().items()}
     attrs = {name: cf_attrs(spec) for name, spec in specs.items()}
     dated, sizes = with_bounds(attrs), dict[str, int]()
@@ -157,6 +160,8 @@ def _decode(
         variables[name] = variable.isel(steps, missing_dims="ignore") if steps else variable
     store = _Store(variables, _attributes.decode(contents.attributes))
     dataset = StoreBackendEntrypoint().open_dataset(store, **options)
+    for dim in published:
+        restarts.keep_published(contents, arrays, dim, guards)
     dataset.set_close(accessor.Opened(arrays.values()))
     return dataset
 

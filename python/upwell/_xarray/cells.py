@@ -18,7 +18,7 @@ from upwell._array import Array
 from upwell._casting import cast_exactly
 from upwell._fills import fill_means_missing
 from upwell._indexing import Plan, Planner, plan_numpy, plan_outer, plan_points
-from upwell._steps import kept_runs
+from upwell._steps import kept_runs, stale_steps
 from upwell._xarray.restarts import RestartGuard
 from upwell.errors import Dropped, LimitExceeded
 
@@ -168,11 +168,16 @@ class LazyCells(BackendArray):
             return cells
         return arrange(_reading.read(native, items, planner, sees_restarts=guarded))
 
+    def _guarded(self, key: Key, guard: RestartGuard) -> Any:
+        while True:
+            before, cells = guard.restarts(), self._read(key)
+            guard.check(self.handle._native.info(), self.pinned(key.tuple))
+            if guard.restarts() == before:
+                return cells
+
     def __getitem__(self, key: Key) -> NDArray[Any]:
         try:
-            cells = self._read(key)
-            if self.guard:
-                self.guard.check(self.handle._native.info(), self.pinned(key.tuple))
+            cells = self._guarded(key, self.guard) if self.guard else self._read(key)
         except Dropped:
             if not is_probe(key, self.dtype):
                 raise
@@ -200,14 +205,13 @@ class KeptLabels(LazyCells):
 
 
 class BlankedCells(LazyCells):
-    """A late variable whose withdrawn steps read as fill, since the model has gone on without."""
+    """A late variable whose stale steps read as fill, since the model has gone on without."""
 
     def __init__(self, cells: LazyCells, info: _native.ArrayInfo) -> None:
         super().__init__(cells.handle, cells.shape, cells.dtype, cells.guard)
         lengths = [n if axis == info.order_dim else 1 for axis, n in enumerate(self.shape)]
         self._blank = np.zeros(lengths, bool)
-        for run in info.withdrawn:
-            self._blank.flat[run.start : run.stop] = True
+        self._blank.flat[stale_steps(info)] = True
 
     def __getitem__(self, key: Key) -> NDArray[Any]:
         everywhere = indexing.NumpyIndexingAdapter(np.broadcast_to(self._blank, self.shape))

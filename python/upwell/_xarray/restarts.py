@@ -1,7 +1,9 @@
-"""Keeps a dataset that is open from getting the cells of a step that has since got another time."""
+"""Keeps a dataset that is open from getting the cells of a step that has since got another time, or
+that it shows as published and that no longer is."""
 
-from dataclasses import dataclass
-from typing import Any
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,8 +11,27 @@ from numpy.typing import NDArray
 from upwell import _native
 from upwell._array import Array
 from upwell._catalog import Contents
-from upwell._steps import kept_runs
+from upwell._fills import cf_attrs, has_time_units
+from upwell._steps import kept_runs, stale_steps
 from upwell.errors import Dropped
+
+T = TypeVar("T")
+
+# Labels are kept, and sent to dask's workers. A longer axis that holds no times and orders no
+# variable is taken for a mesh, along which nothing restarts.
+MAX_IDLE_LABELS = 100_000
+
+
+def _indices(steps: Any, length: int) -> Any:
+    return np.arange(*steps.indices(length)) if isinstance(steps, slice) else np.asarray(steps)
+
+
+def _are_in(steps: Any, runs: Collection[tuple[int, int]]) -> Any:
+    return np.any([(start <= steps) & (steps < stop) for start, stop in runs], axis=0)
+
+
+def _withdrawn(info: _native.ArrayInfo) -> list[tuple[int, int]]:
+    return [(run.start, run.stop) for run in info.withdrawn]
 
 
 class _Labels:
@@ -54,23 +75,51 @@ class _AxisGuard:
             )
 
     def _is_withdrawn(self, info: _native.ArrayInfo, steps: Any) -> bool:
-        if self.axis != info.order_dim or not (runs := info.withdrawn):
+        if self.axis != info.order_dim or not (runs := _withdrawn(info)):
             return False
-        if isinstance(steps, slice):
-            steps = np.arange(*steps.indices(info.spec.shape[self.axis]))
-        return any(np.any((run.start <= steps) & (steps < run.stop)) for run in runs)
+        return bool(_are_in(_indices(steps, info.spec.shape[self.axis]), runs).any())
+
+
+class _PublishedGuard:
+    """Goes by the steps of one array, which is the variable itself or one beside it."""
+
+    def __init__(self, array: Array, opened: _native.ArrayInfo, axis: int, is_read: bool) -> None:
+        self.array, self._axis = array, axis
+        self._is_current = is_read and not opened.late  # A read brings only news of restarts.
+        self._withdrawn, self._stale = _withdrawn(opened), stale_steps(opened)
+
+    def check(self, name: str, key: tuple[Any, ...]) -> None:
+        info = self.array._native.info() if self._is_current else self.array._native.refresh()
+        if not (runs := _withdrawn(info)):
+            return
+        steps = _indices(key[self._axis], info.spec.shape[info.order_dim])
+        withdrawn = _are_in(steps, runs) & ~_are_in(steps, self._withdrawn)
+        stale = np.isin(steps, stale_steps(info)) & ~np.isin(steps, self._stale)
+        if (withdrawn | stale).any():
+            raise Dropped(
+                f"a step of {name!r} was withdrawn after this dataset was opened with "
+                "published=True; open the dataset again"
+            )
 
 
 @dataclass
 class RestartGuard:
     """For one variable. Labels are read again only if the model has restarted."""
 
-    axes: list[_AxisGuard]
+    axes: list[_AxisGuard] = field(default_factory=list)
+    published: list[_PublishedGuard] = field(default_factory=list)
+
+    def restarts(self) -> list[int]:
+        """If these differ before a read and after its check, it may have met a step that was
+        withdrawn and is published again."""
+        return [guard.array._native.info().restarts for guard in self.published]
 
     def check(self, info: _native.ArrayInfo, key: tuple[Any, ...]) -> None:
         """Call after reading `key`, with an `info` that has every restart before those cells."""
         for axis in self.axes:
             axis.check(info, key)
+        for guard in self.published:
+            guard.check(info.spec.name, key)
 
 
 class RestartGuards:
@@ -78,6 +127,7 @@ class RestartGuards:
 
     def __init__(self) -> None:
         self._labels: dict[tuple[str, str], list[_Labels]] = {}  # By group and dimension.
+        self._leaders: dict[tuple[str, str], tuple[Array, _native.ArrayInfo]] = {}
 
     def of(self, group: Contents, arrays: dict[str, Array]) -> dict[str, RestartGuard]:
         guards: dict[str, RestartGuard] = {}
@@ -87,22 +137,46 @@ class RestartGuards:
                 continue
             for name, info in group.along(dim).items():
                 axis = _AxisGuard(labels, info.spec.dims.index(dim), (info.restarts, None))
-                guards.setdefault(name, RestartGuard([])).axes.append(axis)
+                guards.setdefault(name, RestartGuard()).axes.append(axis)
         return guards
+
+    def keep_published(
+        self, group: Contents, arrays: dict[str, Array], dim: str, guards: dict[str, RestartGuard]
+    ) -> None:
+        """Call once the dataset is decoded, so that a restart fails reads and not the opening."""
+        along, labels = group.along(dim), group.labels(dim)
+        leaders = [n for n, info in along.items() if info.spec.order == dim and not info.late]
+        if leaders:
+            first = min(leaders, key=labels.__contains__)
+            self._leaders[group.name, dim] = arrays[first], along[first]
+        leader = _nearest(self._leaders, group.name, dim)
+        for name in along.keys() - {dim}:  # xarray has yet to load the index.
+            info, found = along[name], guards[name].published
+            axis = info.spec.dims.index(dim)
+            if info.spec.order == dim:
+                found.append(_PublishedGuard(arrays[name], info, axis, is_read=True))
+            if leader and name not in leaders:
+                found.append(_PublishedGuard(*leader, axis, is_read=False))
 
     def _labels_of(self, group: Contents, arrays: dict[str, Array], dim: str) -> list[_Labels]:
         """Its own, or else those of the nearest group above."""
         along, named = group.along(dim), group.labels(dim)
         ordered = {name for name, info in along.items() if info.spec.order == dim}
         has_inner_groups = any(path for path, _ in group.walk())
+        is_short = group.sizes()[dim] <= MAX_IDLE_LABELS
+        has_times = any(has_time_units(cf_attrs(along[name].spec)) for name in named)
+        may_restart = ordered - named or has_inner_groups or has_times or is_short
         own = [
             _Labels(arrays[name], along[name])
-            for name in (named & ordered if ordered - named or has_inner_groups else ())
+            for name in (named & ordered if may_restart else ())
             if along[name].order_dim == 0 and len(along[name].spec.dims) <= 2
         ]
         if own:
             self._labels[group.name, dim] = own
-        above = group.name
-        while above and (above, dim) not in self._labels:
-            above = above.rpartition("/")[0]
-        return self._labels.get((above, dim), [])
+        return _nearest(self._labels, group.name, dim) or []
+
+
+def _nearest(found: dict[tuple[str, str], T], group: str, dim: str) -> T | None:
+    while group and (group, dim) not in found:
+        group = group.rpartition("/")[0]
+    return found.get((group, dim))
