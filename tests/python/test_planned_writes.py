@@ -436,11 +436,12 @@ def test_a_copy_that_dask_runs_again_stops_the_first(store, name, url, workers, 
     pending = to_upwell(steps(0, 6, value=7).chunk(), url, mode="r+", atomic=False, compute=False)
     first = workers.compute(pending)
     assert paused.wait(60)
-    with pytest.raises(upwell.OutcomeUnknown):
-        workers.compute(dask.graph_manipulation.clone(pending)).result()
+    second = workers.compute(dask.graph_manipulation.clone(pending))
+    assert isinstance(second.exception(), upwell.OutcomeUnknown)
     store[name]["v"][:] = 8
     go.set()
     assert ended.wait(60) and first.exception()
+    workers.cancel([first, second])
     assert store[name]["v"][:].tolist() == [8, 8]
 
 
