@@ -97,6 +97,9 @@ struct SourcePart {
   std::optional<ZarrCells> zarr = {};
   // Of a Zarr array that has grown: how many steps lie in it before those of `start` and `shape`.
   std::int64_t skipped_steps = 0;
+  // Of the first part after a restart: how far before the array's end it starts. The transaction
+  // that attaches it must write those steps.
+  std::int64_t replaced_steps = 0;
 };
 
 // A file, or a Zarr array's folder, that an array reads.

@@ -64,6 +64,7 @@ SourcePart PartOf(nb::handle stored, std::int64_t start, std::vector<std::int64_
   Take(stored, "path", part.path);
   Take(stored, "pin", part.pin);
   Take(stored, "skipped_steps", part.skipped_steps);
+  Take(stored, "replaced_steps", part.replaced_steps);
   const nb::object where = stored.attr("where");
   if (nb::hasattr(where, "stride_bytes")) {
     Take(where, "offset", part.plain.emplace().offset);

@@ -459,3 +459,56 @@ def test_a_cluster_that_is_away_is_not_blamed_on_the_file():
 
     with pytest.raises(upwell.Unavailable):
         Part(away, "a.nc", "sst").read((slice(0, 1),))
+
+
+def at_hours(path, hours, base, steps_in_chunk=1):
+    cells = base + np.array(hours, float)[:, None] + np.zeros(2)
+    time = "time", np.array(hours, float), {"units": "hours since 2030-01-01"}
+    data = xr.Dataset({"a": (("time", "x"), cells)}, {"time": time})
+    if path.suffix == ".zarr":
+        data.to_zarr(path, encoding={"a": {"chunks": (steps_in_chunk, 2)}})
+    else:
+        encoding = {"a": {"chunksizes": (steps_in_chunk, 2)}}
+        data.to_netcdf(path, unlimited_dims="time", encoding=encoding)
+    return path
+
+
+@pytest.mark.parametrize(("kind", "steps_in_chunk"), [("nc", 1), ("nc", 3), ("zarr", 2)])
+@pytest.mark.parametrize("hours", [[12], [12, 18], [9, 15, 21, 27, 33], [18, 24, 30, 36], [24]])
+def test_the_files_of_a_restarted_run_take_its_withdrawn_steps(
+    store, name, both, hours, kind, steps_in_chunk, tmp_path
+):
+    run = both(at_hours(tmp_path / f"first.{kind}", [0, 6, 12, 18], 0, steps_in_chunk))
+    for group in (run, store[name]["copied"]):
+        group.unpublish(2)
+    with pytest.raises(ValueError, match="overlap"):
+        both(at_hours(tmp_path / f"early.{kind}", [6, 12], 100), append=True)
+    for file, added in (("again", hours), ("next", [48, 54, 60])):
+        path = at_hours(tmp_path / f"{file}.{kind}", added, 100, steps_in_chunk)
+        for add, target in ((upwell.attach_files, "attached"), (upwell.import_files, "copied")):
+            add(path, store, f"{name}/{target}", append=True, workers=1)
+    for group in (run, store[name]["copied"]):
+        data = xr.open_dataset(group, published=True, decode_times=False)
+        assert data.time.values.tolist() == [0, 6, *hours, 48, 54, 60]
+        assert (data.a[:, 1] - data.time).values.tolist() == [0, 0] + [100] * (len(hours) + 3)
+
+
+def test_times_that_only_some_variables_have_withdrawn_are_not_free(attach, tmp_path):
+    data = xr.load_dataset(at_hours(tmp_path / "a.nc", [0, 6, 12], 0), decode_times=False)
+    (data := data.assign(b=data.a)).to_netcdf(tmp_path / "first.nc")
+    data.isel(time=[2]).to_netcdf(tmp_path / "again.nc")
+    attach(tmp_path / "first.nc")["a"].unpublish(2)
+    with pytest.raises(ValueError, match="overlap"):
+        attach(tmp_path / "again.nc", append=True)
+
+
+def test_what_a_store_has_gained_never_takes_withdrawn_steps(attach, tmp_path):
+    data = xr.Dataset({"a": (("time", "x"), np.ones((4, 2)))})
+    data.to_zarr(path := tmp_path / "in.zarr", encoding={"a": {"chunks": (1, 2)}})
+    (run := attach(path)).unpublish(2)
+    (2 * data).to_zarr(path, append_dim="time")
+    with pytest.raises(ValueError, match="withdrawn"):
+        attach([], append=True)
+    run.publish(2)
+    run.publish(3)
+    assert attach([], append=True)["a"][:, 0].tolist() == [1] * 4 + [2] * 4

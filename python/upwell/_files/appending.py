@@ -37,7 +37,7 @@ _REMEDY = "import it apart, or use --skip {} if what is stored holds for it too"
 _NOTES = ("text", "enum", "deflate", "latin1", "unpacked")
 
 
-class _Overtaken(Exception):
+class Overtaken(Exception):
     """The dataset has changed since the append was planned."""
 
 
@@ -119,6 +119,22 @@ def _cut(source: Source, paths: Collection[str]) -> Source:
     return replace(source, schema=replace(source.schema, variables=variables), cells=cells)
 
 
+def _standing(stored: Source, contents: Contents, dim: str) -> Source:
+    """Without the steps at the end that all variables have withdrawn, which an append may take."""
+    infos, labels = infos_by_path(contents).values(), _native.labels_of(contents.listing(), dim)
+    ordered = [info for info in infos if info.spec.order == dim]
+    ends = []
+    for info in [i for i in ordered if not i.late and i.id not in labels] or ordered:
+        length = info.spec.shape[info.order_dim]
+        ends.append(next((run.start for run in info.withdrawn if run.stop == length), length))
+    variables = dict(stored.schema.variables)
+    for path, own in variables.items() if any(info.withdrawn for info in ordered) else ():
+        sizes = zip(own.dims, own.shape, strict=True)
+        shape = tuple(min(n, max(ends)) if name == dim else n for name, n in sizes)
+        variables[path] = replace(own, shape=shape)
+    return replace(stored, schema=replace(stored.schema, variables=variables))
+
+
 def along(variable: Variable, axis: int, parts: Sequence[Part]) -> Share:
     """The steps that `parts` hold, counted from zero."""
     start = parts[0].start
@@ -146,7 +162,7 @@ class Append:
             self._infos = infos_by_path(self._around.contents)
             self._stored = _as_source(self.session, self.name, self._infos)
             self._recoded: dict[str, Share] = {}
-            with contextlib.suppress(_Overtaken, ShapeChanged):
+            with contextlib.suppress(Overtaken, ShapeChanged):
                 return self._attempt(files, dim, sort)
         raise Unavailable(f"other clients kept changing {self.name!r}; try again")
 
@@ -154,7 +170,7 @@ class Append:
         contents = Contents.fetch(self.session, self.name)
         now = {path: (info.id, info.spec.shape) for path, info in infos_by_path(contents).items()}
         if any(now.get(path) != (i.id, i.spec.shape) for path, i in self._infos.items()):
-            raise _Overtaken
+            raise Overtaken
         return contents
 
     def _filled(self, share: Share) -> NDArray[Any]:
@@ -228,7 +244,7 @@ class Append:
         watched = infos_by_path(self._check_unchanged())
         for path, info in old.items():
             if watched[path].dropped or watched[path].spec.attributes != info.spec.attributes:
-                raise _Overtaken
+                raise Overtaken
         variables = {path: share.variable for path, share in self._recoded.items()}
         groups = {path.rpartition("/")[0]: GroupSchema({}) for path in variables}
         specs = array_specs(Schema(groups, variables, [dim]), None, None)
@@ -240,7 +256,7 @@ class Append:
 
         def swap(draft: Draft) -> None:
             if next(tries):
-                raise _Overtaken
+                raise Overtaken
             for path, info in old.items():
                 draft.edits.expect_unwritten(info.id, key)
                 draft.edits.remove(info.spec.name)
@@ -300,7 +316,8 @@ class Append:
             stored = replace(self._stored, schema=replace(family[0].schema, variables=variables))
             dim = dim or series.series_dim(self.pool, [stored, *family])
             agreed = self._compare(stored, given, dim)
-            family, joined = series.extend(self.pool, stored, family, dim, sort, agreed)
+            standing = _standing(stored, self._around.contents, dim)
+            family, joined = series.extend(self.pool, stored, standing, family, dim, sort, agreed)
             for path, cells in self._all_steps(family, joined, dim).items():
                 if cells is None:
                     kept.add(path)

@@ -79,22 +79,32 @@ class AppendInPlace(appending.Append):
             raise in_place.refusal(files[0].file, path, obstacle)
         return super()._steps(files, joined, path, dim)
 
-    def _prepared(self, path: str, share: Share) -> tuple[Any, ...]:
-        """The array, its edit, and a write. Attached steps begin with a chunk, so those that
-        complete the last one are copied."""
-        info, axis = self._infos[path], share.cells.axis
-        assert axis is not None
-        old, shape = info.spec.shape[axis], list(share.variable.shape)
-        parts = in_place.native_parts(share.variable, share.cells, old)
+    def _prepared(self, path: str, steps: _Steps) -> tuple[Any, ...]:
+        """The array, its edit, and a write. Attached steps begin with a new chunk, so those that
+        take withdrawn steps, or complete the last chunk, are copied."""
+        info, share, axis = self._infos[path], steps.share, steps.share.cells.axis
+        assert axis is not None and steps.box is not None
+        start, shape = steps.box[axis].start, list(share.variable.shape)
+        is_followed = any(part.stored and part.stored.skipped_steps for part in share.cells.parts)
+        if is_followed and start != info.spec.shape[axis]:
+            raise ValueError(
+                f"the steps that a store has gained keep their indices, but would take withdrawn "
+                f"steps of {self.name!r}; publish those again, or use --replace"
+            )
+        parts = in_place.native_parts(
+            share.variable, share.cells, start, length=info.spec.shape[axis]
+        )
         edit = self.session.writer().prepare_source(info.id, axis, parts)
-        shape[axis] = min(shape[axis], edit.start - old)
+        shape[axis] = min(shape[axis], edit.start - start)
         first = replace(share, variable=replace(share.variable, shape=tuple(shape)))
-        box = (*[slice(None)] * axis, slice(old, old + shape[axis]))
+        box = (*[slice(None)] * axis, slice(start, start + shape[axis]))
         return info, edit, box, self._filled(first)
 
     def _commit(self, steps: Mapping[str, Any], grow: Callable[[Draft], None]) -> None:
-        shares = {path: own.share for path, own in steps.items() if isinstance(own, _Steps)}
-        prepared = list(map(self._prepared, shares, shares.values()))
+        attached = {path: own for path, own in steps.items() if isinstance(own, _Steps)}
+        grow(Draft(0))  # It tells each where it goes.
+        places = [own.box for own in attached.values()]
+        prepared = list(map(self._prepared, attached, attached.values()))
 
         def build(draft: Draft) -> None:
             is_untouched = overwrites.expect_untouched(self.session, self.name, draft)
@@ -102,6 +112,8 @@ class AppendInPlace(appending.Append):
                 draft.expect_shape(info)
                 draft.edits.attach(edit)
             grow(draft)
+            if places != [own.box for own in attached.values()]:
+                raise appending.Overtaken
             for info, _, box, cells in prepared:
                 if cells.size:
                     draft.write(info, box, cells)

@@ -110,12 +110,18 @@ def in_own_chunks(variable: Variable, cells: Cells, time_dims: Sequence[str]) ->
 
 
 def native_parts(
-    variable: Variable, cells: Cells, start: int = 0, is_static: bool = False
+    variable: Variable, cells: Cells, start: int = 0, is_static: bool = False, length: int = 0
 ) -> list[_native.SourcePart]:
-    """As the nodes take them, if the first begins at `start`. A static variable lacks time."""
+    """As the nodes take them, if the first begins at `start` in an array of that `length`. A static
+    variable lacks time."""
     return [
         _native.SourcePart.of(
-            own.stored, start + own.start, _shape(variable, cells, own), is_static
+            replace(own.stored, replaced_steps=length - start)
+            if start < length and own.stored
+            else own.stored,
+            start + own.start,
+            _shape(variable, cells, own),
+            is_static,
         )
         for own in _filled_parts(cells)
     ]

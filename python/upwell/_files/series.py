@@ -253,22 +253,24 @@ def _series(pool: Executor, files: Sequence[Source], dim: str | None, sort: bool
 def extend(
     pool: Executor,
     stored: Source,
+    standing: Source,
     files: list[Source],
     dim: str,
     sort: bool,
     agreed: Collection[str],
 ) -> tuple[list[Source], Source]:
     """The files in order, and a series of `stored` and then them. `agreed` are the variables
-    that are known to be the same in all."""
+    that are known to be the same in all. The files must come after `standing`, which is how
+    `stored` begins."""
     if sort:
-        ordered = _by_labels(pool, [stored, *files], dim)
-        if ordered and ordered[0] is not stored and _steps(stored, dim):
+        ordered = _by_labels(pool, [standing, *files], dim)
+        if ordered and ordered[0] is not standing and _steps(standing, dim):
             raise ValueError(
                 f"{ordered[0].file} comes before {stored.file} along {dim!r}; import the old and "
                 "new files together, or pass --keep-order to add it at the end"
             )
         ordered = ordered or sorted(files, key=lambda file: _natural(file.file))
-        files = [file for file in ordered if file is not stored]
+        files = [file for file in ordered if file is not standing]
     return files, _concatenate(pool, [stored, *files], dim, agreed)
 
 

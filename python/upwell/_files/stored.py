@@ -82,6 +82,7 @@ class Stored:
     fill_value: bytes = b""
     unpacking: Unpacking | None = None
     skipped_steps: int = 0  # Along the axis of the series, since the dataset has them already.
+    replaced_steps: int = 0  # How far before the array's end a restarted run's first file starts.
 
     @property
     def coding(self) -> tuple[object, ...]:

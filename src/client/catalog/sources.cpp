@@ -133,6 +133,7 @@ Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis
 
   std::vector<pb::SourcePart> all;
   std::int64_t next = entry.AwaitsSource() ? attach.start() : entry.spec.shape[axis];
+  if (!parts.empty()) next -= std::clamp<std::int64_t>(parts.front().replaced_steps, 0, next);
   for (const SourcePart& part : parts) {
     if (part.start != next) {
       co_return Error(Code::kShapeChanged, "array '{}' goes on at {}, but {} starts at {}",
