@@ -13,7 +13,12 @@ and an index page's twin was not tried.
 two looks, the object hangs. Its reads then fail at once with `Unavailable`, and their clients try again until it answers. Compaction
 passes over it, an index page comes from its twin, and `status` names it.
 
-**Cost.** Each hung object still holds turns for about four seconds, and keeps the threads of its first reads. A node has 1,024.
+That alone still left a node with 298 threads after one window of such reads, and it could not exit. So a directory archive now starts at
+most 16 reads of an object before its next answer, and on closing leaves behind the threads that have not ended within 2 s.
+
+**Cost.** Each hung object still holds turns for about four seconds, and keeps about 20 of a node's 1,024 threads. So some fifty
+at once still stop that node's use of the archive.
 An object that always takes over four seconds, among quick ones, is read only at the second try.
 
-**Tests.** `HungObject.*` in `tests/scenarios/archive_hangs_test.cpp`.
+**Tests.** `HungObject.*` in `tests/scenarios/archive_hangs_test.cpp`, and
+`DirectoryArchive.AnObjectThatHangsStopsNeitherOtherReadsNorClosing`.

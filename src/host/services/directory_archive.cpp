@@ -7,8 +7,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
+#include <map>
 #include <set>
 
+#include "base/signal.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "host/services/directory_disk.h"
@@ -24,6 +27,11 @@ namespace fs = std::filesystem;
 // callers' windows say how many, and threads are started only as those need them.
 constexpr std::size_t kMaxGetThreads = 1024;
 constexpr std::size_t kMaxPutThreads = 128;
+// A read that hangs keeps its thread, so an object gets only so many before its next answer.
+constexpr int kMaxUnansweredGets = 16;
+constexpr std::size_t kMaxNotedObjects = 4 * kMaxGetThreads;
+constexpr Duration kUnansweredPoll = 100ms;  // A read that was cancelled ends unseen.
+constexpr Duration kLongestClosing = 2s;
 // Small parts are joined up to this, since a network file system may charge for each write.
 constexpr std::size_t kWriteBytes = kMiB;
 // Objects are written here first. No object's name has an underscore.
@@ -97,6 +105,17 @@ void RemoveAbandonedDrafts(const fs::path& folder) {
   }
 }
 
+// Leaves behind the threads that hang, or the process could not end.
+struct ClosePool {
+  void operator()(ThreadPool* pool) const {
+    std::packaged_task<void()> close([pool] { delete pool; });
+    const std::future<void> closed = close.get_future();
+    std::thread closer(std::move(close));
+    closed.wait_for(kLongestClosing) == std::future_status::ready ? closer.join() : closer.detach();
+  }
+};
+using Pool = std::unique_ptr<ThreadPool, ClosePool>;
+
 // What an archive shares with its pinned views.
 struct Shared {
   Shared(HostRuntime& host, fs::path root) : runtime(host), path(std::move(root)) {}
@@ -106,8 +125,11 @@ struct Shared {
   std::set<std::pair<std::uint64_t, fs::path>> durable_folders;  // Each with its place.
   bool existed = false;  // Then its loss is a lost mount, and it must not be made again.
   MonotonicTime next_sweep = MonotonicTime::min();
-  ThreadPool readers{"upwell-get", kMaxGetThreads};
-  ThreadPool writers{"upwell-put", kMaxPutThreads};
+  // Each read that has begun since the object's last answer holds a share until its thread is free.
+  std::map<std::string, std::weak_ptr<void>> unanswered;
+  Signal answered;
+  Pool readers{new ThreadPool("upwell-get", kMaxGetThreads)};
+  Pool writers{new ThreadPool("upwell-put", kMaxPutThreads)};
 };
 
 struct OpenRoot {
@@ -153,7 +175,7 @@ class DirectoryArchive final : public Archive {
   }
 
   Task<std::optional<std::int64_t>> FreeBytes() override {
-    return shared_->runtime.OffloadTo(shared_->readers,
+    return shared_->runtime.OffloadTo(*shared_->readers,
                                       [pin = pin_, root = root_] { return FreeBytesIn(root); });
   }
 
@@ -181,8 +203,21 @@ class DirectoryArchive final : public Archive {
   }
 
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override {
-    return Run(shared_->readers, name,
-               [path = root_ / name, offset, size] { return GetFile(path, offset, size); });
+    auto& unanswered = shared_->unanswered;
+    // A read of one byte asks whether the object answers again.
+    while (size > 1 && unanswered[name].use_count() >= kMaxUnansweredGets)
+      co_await shared_->answered.Wait(Now() + kUnansweredPoll);
+    if (unanswered.size() > kMaxNotedObjects)
+      std::erase_if(unanswered, [](const auto& object) { return object.second.expired(); });
+    std::shared_ptr<void> share = unanswered[name].lock();
+    if (!share) unanswered[name] = share = std::make_shared<bool>();
+    auto get = [share = std::move(share), path = root_ / name, offset, size] {
+      return GetFile(path, offset, size);
+    };
+    Result<Bytes> data = co_await Run(shared_->readers, name, std::move(get));
+    unanswered.erase(name);
+    shared_->answered.NotifyAll();
+    co_return data;
   }
 
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override {
@@ -202,7 +237,7 @@ class DirectoryArchive final : public Archive {
  private:
   // The work keeps the pin, whose number could otherwise come to mean another directory.
   template <typename Work, typename Outcome = std::invoke_result_t<Work>>
-  Task<Outcome> Run(ThreadPool& pool, std::string name, Work work) {
+  Task<Outcome> Run(const Pool& pool, std::string name, Work work) {
     auto run = [pin = pin_, root = root_, shown = shared_->path / "", name = std::move(name),
                 work = std::move(work)]() -> Outcome {
       Outcome outcome = work();
@@ -217,7 +252,7 @@ class DirectoryArchive final : public Archive {
       return Status(outcome.code(), absl::StrReplaceAll(outcome.status().message(),
                                                         {{root.native(), shown.native()}}));
     };
-    return shared_->runtime.OffloadTo(pool, std::move(run));
+    return shared_->runtime.OffloadTo(*pool, std::move(run));
   }
 
   const std::shared_ptr<Shared> shared_;

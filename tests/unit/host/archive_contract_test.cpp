@@ -129,6 +129,21 @@ TEST(DirectoryArchive, OneThatHasVanishedIsNotMadeAgain) {
   EXPECT_FALSE(std::filesystem::exists(on.scratch / "archive"));
 }
 
+TEST(DirectoryArchive, AnObjectThatHangsStopsNeitherOtherReadsNorClosing) {
+  InDirectory on;
+  Must(on.Run(on.archive->Put("sound", {Bytes::Copy("cells")})));
+  const std::filesystem::path fifo = on.scratch / "archive/hung";
+  ASSERT_EQ(mkfifo(fifo.c_str(), 0600), 0);
+  const auto read_beside = [&]() -> Task<bool> {
+    std::vector<Result<Bytes>> answers(2000, Bytes());
+    Scope hung;
+    for (Result<Bytes>& answer : answers) hung.Spawn(Into(on.archive->Get("hung", 0, 5), answer));
+    co_return (co_await Within(Now() + 60s, on.archive->Get("sound", 0, 5))).has_value();
+  };
+  ASSERT_TRUE(on.Run(read_beside()));
+  on.archive.reset();
+}
+
 TEST(DirectoryArchive, APinFollowsItsDirectoryAndTellsItFromACopy) {
   InDirectory on;
   Must(on.Run(on.archive->Put("f/a", {Bytes::Copy("a")})));
