@@ -27,6 +27,8 @@ kill_wait=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
 
 # NFS may take a minute to show a new file, but shows new contents at once.
 stopped() { grep -q archived "$job/stop"; }
+# Until its nodes start, a job has no writes, and its etcd may lack the log.
+unstarted() { grep -qs yes "$1/unstarted"; }
 
 # await SECONDS COMMAND... returns once the command succeeds, or that time has passed.
 await() {
@@ -51,6 +53,7 @@ keep_running() {
 # A recovery suspends all users, since the archive may lack a revocation. After a flush it does not.
 note_active_users() {
   local users
+  [[ ! -e $shared/active-users ]] || return 0 # This job has not resumed them yet.
   users=$(timeout 10 upwell user ls --json) || return 0
   sed 's/{"name":"/\n/g' <<<"$users" |
     sed -n '/"suspended":true/d; s/","read":.*//p' >"$shared/active-users"
@@ -59,6 +62,11 @@ note_active_users() {
 # The local disks go with the job, so the archive must have everything, even if the command fails.
 # Whoever still writes is refused from here on. Slurm may end this without notice, so it warns first.
 archive_and_stop() {
+  if unstarted "$job"; then
+    echo archived >"$job/stop"
+    [[ $(readlink "$lock") != "$job" ]] || rm -f "$lock"
+    return
+  fi
   stopped || echo "Upwell is flushing. Unless it says that the flush has ended, the newest writes" \
     "are only on the disks of $(<"$job/machines"), and $lock stays." >&2
   until stopped || timeout 10 upwell close; do sleep 1; done
@@ -66,6 +74,11 @@ archive_and_stop() {
   echo archived >"$job/stop"
   echo "Upwell's flush has ended, and the archive has every acknowledged write." >&2
   [[ $(readlink "$lock") != "$job" ]] || rm -f "$lock"
+}
+
+command_steps() {
+  timeout 10 squeue --noheader --steps --job "$SLURM_JOB_ID" --format '%i %j' |
+    awk '$1 ~ /\.[0-9]+$/ && $2 != "upwell-service" { print $1 }'
 }
 
 head_has_failed() {
@@ -84,8 +97,7 @@ stand_by() {
     if ((second % 10 == 0)) && head_has_failed; then break; fi
     sleep 1
   done
-  squeue --noheader --steps --job "$SLURM_JOB_ID" --format '%i %j' |
-    awk '$1 ~ /\.[0-9]+$/ && $2 != "upwell-service" { print $1 }' | xargs -r scancel
+  command_steps | xargs -r scancel
   archive_and_stop
   scancel "$SLURM_JOB_ID"
 }
@@ -105,9 +117,12 @@ nodes_that_are() {
 }
 
 mkdir -p "$shared"
+UPWELL_CLUSTER=$(printf "%s:$port," "${hosts[@]:0:3}")
+export UPWELL_CLUSTER=${UPWELL_CLUSTER%,}
+# A job has its machines to itself, so one that had these has ended.
+machines=$(cat "$lock/machines" 2>/dev/null || true)
+if [[ $machines == "$SLURM_JOB_NODELIST" ]] && unstarted "$lock"; then rm "$lock"; fi
 if ! ln -sT "$job" "$lock" 2>/dev/null; then
-  # A job has its machines to itself, so one that had these has ended.
-  machines=$(cat "$lock/machines" 2>/dev/null || true)
   if [[ $machines != "$SLURM_JOB_NODELIST" ]]; then
     echo "Another job uses $shared, or ended before its last writes were archived. If it has" \
       "ended, submit this one with --nodelist=$machines to get them back. To go on without" \
@@ -115,10 +130,13 @@ if ! ln -sT "$job" "$lock" 2>/dev/null; then
     exit 1
   fi
   job=$(readlink "$lock")
+  export UPWELL_CREDENTIALS=$job/credentials/admin
   : >"$job/stop"
+  run_on "$deputy" stand_by &
   run_on "$first_three" "keep_running etcd" &
 else
-  trap 'rm "$lock"' EXIT # Nothing has been written yet.
+  trap '[[ $(readlink "$lock") != "$job" ]] || rm "$lock"' EXIT # Nothing has been written yet.
+  export UPWELL_CREDENTIALS=$job/credentials/admin
   scratch=${UPWELL_SCRATCH:-/var/tmp}/upwell-${job##*/} # On each machine's own disk.
   etcd=$(printf "%s:$((port + 1))," "${hosts[@]:0:3}")
   keep=()
@@ -133,19 +151,21 @@ else
   fi
   echo 'nodes_per_machine = "1"' >>"$job/upwell.toml" # etcd has the ports that more would take.
   echo "flush_time = \"$((kill_wait * 1000 / 5 + 1))ms\"" >>"$job/upwell.toml"
+  # A cancel restarts all nodes, which must then not wait for machines that have failed.
+  echo "trust_log_through = $((2 ** 63 - 1))" >>"$job/upwell.toml"
+  echo yes >"$job/unstarted"
   echo "$SLURM_JOB_NODELIST" >"$job/machines"
   : >"$job/stop"
+  run_on "$deputy" stand_by &
   run_on "$first_three" 'upwell etcd --config "$job/upwell.toml" --found'
   run_on "$first_three" "keep_running etcd" &
   [[ ! -d $shared/archive/recovery ]] || upwell recover --config "$job/upwell.toml"
 fi
 
-UPWELL_CLUSTER=$(printf "%s:$port," "${hosts[@]:0:3}")
-export UPWELL_CLUSTER=${UPWELL_CLUSTER%,} UPWELL_CREDENTIALS=$job/credentials/admin
 # From here on the nodes may take writes. If they never form a cluster, the link stays.
-trap 'if timeout 30 upwell close; then archive_and_stop; fi' EXIT
+trap 'trap "" TERM; if timeout 30 upwell close; then archive_and_stop; fi' EXIT
+: >"$job/unstarted"
 run_on "$SLURM_JOB_NODELIST" "keep_running node" &
-run_on "$deputy" stand_by &
 deadline=$((SECONDS + 300))
 # One report decides both. While the cluster forms, a second might show a node that was up as down.
 status=
@@ -158,22 +178,27 @@ done
 timeout 5m upwell reopen # The job whose disks this one took over may have closed the cluster.
 upwell status --wait 1min
 if [[ -e $shared/active-users ]]; then
-  # Moved first, so that it can never undo what this job does.
-  mv "$shared/active-users" "$job/resumed-users"
-  mapfile -t users <"$job/resumed-users"
+  mapfile -t users <"$shared/active-users"
   for user in "${users[@]}"; do upwell user resume "${user@E}" || true; done # @E undoes JSON's escapes.
+  # Moved before the command starts, so that it can never undo what this job does.
+  mv "$shared/active-users" "$job/resumed-users"
 fi
 echo "$UPWELL_CLUSTER" >"$shared/address"
 
 command_has_ended() { ! kill -0 -- "-$command" 2>/dev/null; }
+is_cancelled() { [[ $(timeout 2 squeue --noheader --job "$SLURM_JOB_ID" --format %T) != RUNNING ]]; }
 
 # SIGTERM comes three minutes before the time limit, which would end the nodes too.
 finish() {
   trap '' TERM
-  kill -- "-$command" 2>/dev/null || true
-  local seconds=$((kill_wait / 2))
-  [[ $(timeout 2 squeue --noheader --job "$SLURM_JOB_ID" --format %T) != RUNNING ]] || seconds=120
-  await $seconds command_has_ended
+  # srun would answer SIGTERM by killing its tasks, so they get theirs from Slurm.
+  ps -e -o pgid=,pid=,comm= | awk -v group="$command" '$1 == group && $3 != "srun" { print $2 }' |
+    xargs -r kill 2>/dev/null || true
+  is_cancelled || command_steps | xargs -r scancel --signal=TERM || true
+  # A cancel may come while it waits, and then leaves less time.
+  local end=$((SECONDS + 120))
+  until command_has_ended || ((SECONDS >= end)) || is_cancelled; do sleep 1 || true; done
+  ((SECONDS >= end)) || await $((kill_wait / 2)) command_has_ended
   archive_and_stop
   # A step waits for ever for its task on a machine that has failed.
   for _ in {1..30}; do [[ -z $(jobs -pr) ]] || sleep 1; done

@@ -170,6 +170,54 @@ def test_the_time_limit_reaches_a_model_under_a_shell_script(slurm):
     assert "all there" in read_back(slurm, "--nodes 3")
 
 
+def test_the_time_limit_lets_a_model_under_srun_save(slurm):
+    job = submit(slurm, "slow_to_stop.py 40", launcher="srun --overlap -N1 -n1")
+    await_more_writes(slurm)
+    slurm.run(f"scancel --batch --signal=TERM {job}")
+    assert "saved" in output_at_end(slurm, job)
+
+
+def stall(slurm, verb):
+    """Has `upwell VERB` hang for as long as the file that this gives exists."""
+    real = shutil.which("upwell", path=slurm.environment["PATH"])
+    gate, wrapper = slurm.dir / "gate", slurm.dir / "stalling/upwell"
+    wrapper.parent.mkdir()
+    wrapper.write_text(
+        f'#!/bin/bash\nwhile [[ "$*" == "{verb}"* && -e {gate} ]]; do\n'
+        f'touch {gate}.reached; sleep 0.1; done\nexec {real} "$@"\n'
+    )
+    wrapper.chmod(0o755)
+    gate.touch()
+    slurm.environment["PATH"] = f"{wrapper.parent}:{slurm.environment['PATH']}"
+    return gate
+
+
+def test_jobs_that_end_as_they_start_leave_the_arrays_and_users_to_the_next(slurm):
+    (slurm.dir / "first.py").write_text(GRANTER)
+    (slurm.dir / "second.py").write_text(ANALYSTS)
+    assert "granted" in output_at_end(slurm, submit(slurm, "first.py"))
+    gate = stall(slurm, "user resume")
+    job = submit(slurm, "second.py")
+    wait_until(gate.with_suffix(".reached").exists, 180)
+    slurm.run(f"scancel {job}")
+    await_archived(slurm)
+    gate.unlink()
+    assert "ana reads 7\nbo is refused" in output_at_end(slurm, submit(slurm, "second.py"))
+
+
+def test_a_job_whose_script_fails_amid_its_recovery_leaves_the_directory_usable(slurm):
+    (slurm.dir / "first.py").write_text(GRANTER)
+    (slurm.dir / "second.py").write_text(ANALYSTS)
+    assert "granted" in output_at_end(slurm, submit(slurm, "first.py"))
+    gate = stall(slurm, "recover")
+    submit(slurm, "second.py", "--no-requeue")
+    wait_until(gate.with_suffix(".reached").exists, 180)
+    slurm.fail("n1")
+    gate.unlink()
+    await_archived(slurm)
+    assert "ana reads 7" in output_at_end(slurm, submit(slurm, "second.py", "--nodes 3"))
+
+
 def test_a_writer_that_outlives_the_command_is_refused(slurm):
     (slurm.dir / "detach.sh").write_text('setsid "$@" &\nuntil [ -e enough ]; do sleep 0.1; done\n')
     job = submit(slurm, "slow_to_stop.py inf", launcher="bash detach.sh")
