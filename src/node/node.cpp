@@ -119,10 +119,19 @@ class Node {
   Task<Status> Open() {
     UPWELL_CO_TRY(co_await membership_.Open());
     co_await AwaitOldNodesStopped(log_.state(), caller_, options_.failure_timeout);
-    UPWELL_CO_TRY(co_await AwaitLogWitness(log_, options_, caller_, follower_, bookmark_.node()));
+    UPWELL_CO_TRY(co_await witness_.Await([this] { return Listen(); }));
     UPWELL_CO_TRY(co_await pieces_.Recover(bookmark_.had_left()));
     co_await tiers_.disk().Recover();
-    co_return server_.Listen(options_.listen);
+    co_return Listen();
+  }
+
+  Status Listen() {
+    return std::exchange(listens_, true) ? Status() : server_.Listen(options_.listen);
+  }
+
+  template <typename M>
+  static Answered<M> NotOpen() {
+    co_return Error(Code::kUnavailable, "this node is waiting to start; its log says for what");
   }
 
   Task<> StopIfStillOpening(Future<bool> stop) {
@@ -136,6 +145,7 @@ class Node {
              Answered<M> (Service::*method)(const typename M::Request&, Extras...)) {
     server_.Handle<M>(
         [this, &service, method](const M::Request& request, Bytes cells, const Call& call) {
+          if (!open_ && M::kId != WitnessMethod::kId) return NotOpen<M>();
           Answered<M> handler = [&] {
             if constexpr (sizeof...(Extras) == 0) {
               return (service.*method)(request);
@@ -174,6 +184,7 @@ class Node {
     Route<AlarmMethod>(second_clock_, &SecondClock::AwaitAlarm);
     Route<FollowMethod>(relay_, &Relay::Follow);
     Route<BookmarkMethod>(bookmark_, &LogBookmark::Note);
+    Route<WitnessMethod>(witness_, &LogWitness::Testify);
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
     Route<ListBlocksMethod>(mirror_, &Mirror::List);
     Route<CopyBlockMethod>(mirror_, &Mirror::Copy);
@@ -289,6 +300,7 @@ class Node {
   Membership membership_{log_,       options_,  world_.runtime, world_.disk, archive_,
                          world_.log, exit_,     replica_,       bookmark_,   follower_,
                          barriers_,  appender_, leases_,        election_};
+  LogWitness witness_{log_, options_, caller_, follower_, bookmark_, membership_};
   ShardMover mover_{log_, options_, counters_, appender_, election_, adaptive_};
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
@@ -391,6 +403,7 @@ class Node {
                         return ClusterIdentity{found.cluster_id(), found.life(), found.era()};
                       }},
                  counters_};
+  bool listens_ = false;
   bool open_ = false;
   Scope tasks_;
 };

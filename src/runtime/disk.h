@@ -35,6 +35,7 @@ class File {
 struct FileEntry {
   std::string name;
   std::int64_t size_bytes = 0;
+  std::uint64_t stamp = 0;  // Stays while the file is written, but a copy of it has another.
 };
 
 // One flat directory. Creating, renaming and removing are durable when they return.

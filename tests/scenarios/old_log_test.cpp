@@ -199,6 +199,37 @@ TEST_F(OldLog, IsNoticedThoughTheCommittersDiskWasFailing) {
   EXPECT_GT(StopsAfterPowerCutWith(before), 0);
 }
 
+TEST_F(OldLog, IsNotServedThoughThePowerCutKilledTheCommitter) {
+  cluster_.archive.conditions.away = true;
+  const SimLogStore::Contents before = cluster_.log.Copy();
+  Machine& committer = scenario_.Committer();
+  for (Machine& machine : cluster_.machines) {
+    if (&machine != &committer) machine.disk.conditions.latency = {400ms, 400ms};
+  }
+  ASSERT_TRUE(scenario_.Await(Edit()).ok());
+  committer.dead = true;
+  EXPECT_GT(StopsAfterPowerCutWith(before), 0);
+  EXPECT_EQ(scenario_.Await(scenario_.Read(user_, scenario_.whole_step)).code(),
+            Code::kUnavailable);
+}
+
+TEST_F(OldLog, IsNotServedByTheOneNodeWhoseDiskWentBackWithIt) {
+  cluster_.archive.conditions.away = true;
+  PowerOffAll(1ms);
+  cluster_.log.Restore(old_log_);
+  cluster_.machines[0].disk.Restore(old_disks_[0]);
+  const std::uint64_t end = cluster_.log.last_batch();
+  scenario_.world.RunFor(30s);
+  EXPECT_EQ(cluster_.log.last_batch(), end);
+}
+
+TEST_F(OldLog, APowerCutThatTakesOneNodeAndTheArchiveStopsNoWrite) {
+  cluster_.archive.conditions.away = true;
+  scenario_.Committer().dead = true;
+  PowerOffAll(1ms);
+  EXPECT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.whole_step)).ok());
+}
+
 TEST_F(OldLog, IsNotTakenOverByANodeThatWasAway) {
   cluster_.archive.conditions.away = true;
   Machine& away = StopOneForMaintenance();

@@ -42,6 +42,20 @@ Result<Bytes> ReadDirect(const Fd& file, std::int64_t offset, std::int64_t size,
   return buffer.Slice(lead, std::clamp<std::int64_t>(done - lead, 0, size));
 }
 
+namespace {
+
+// A copy is a new file, or else has overwritten one and then set its time of modification back.
+std::uint64_t StampOf(const struct statx& info) {
+  const auto nanoseconds = [](const statx_timestamp& time) {
+    return static_cast<std::uint64_t>(time.tv_sec) * 1'000'000'000 + time.tv_nsec;
+  };
+  const std::uint64_t born = (info.stx_mask & STATX_BTIME) != 0 ? nanoseconds(info.stx_btime) : 0;
+  const std::uint64_t changed = nanoseconds(info.stx_ctime);
+  return info.stx_ino + born + (changed > nanoseconds(info.stx_mtime) ? changed : 0);
+}
+
+}  // namespace
+
 Result<std::vector<FileEntry>> ListFiles(const fs::path& directory) {
   const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(directory.c_str()), closedir);
   if (!stream) return FileError("list", directory);
@@ -50,12 +64,14 @@ Result<std::vector<FileEntry>> ListFiles(const fs::path& directory) {
     errno = 0;
     const dirent* entry = readdir(stream.get());
     if (entry == nullptr) break;
-    struct stat info{};
+    struct statx info{};
     // Hidden files are never ours. NFS makes one of a file that is removed while it is open.
     if (entry->d_name[0] == '.') continue;
-    const bool seen = fstatat(dirfd(stream.get()), entry->d_name, &info, 0) == 0;
+    const bool seen =
+        statx(dirfd(stream.get()), entry->d_name, 0, STATX_BASIC_STATS | STATX_BTIME, &info) == 0;
     if (!seen && errno != ENOENT && errno != ESTALE) break;
-    if (S_ISREG(info.st_mode)) files.push_back({entry->d_name, info.st_size});
+    if (S_ISREG(info.stx_mode))
+      files.push_back({entry->d_name, static_cast<std::int64_t>(info.stx_size), StampOf(info)});
   }
   if (errno != 0) return FileError("list", directory);
   std::ranges::sort(files, {}, &FileEntry::name);

@@ -61,7 +61,7 @@ struct NodeOptions {
 
   Release release = ThisRelease();
   std::uint64_t ignore_hashes_through = 0;  // See `LogMachine::Options`.
-  std::uint64_t trust_log_through = 0;      // See `AwaitLogWitness`.
+  std::uint64_t trust_log_through = 0;      // See `LogWitness`.
 };
 
 }  // namespace upwell

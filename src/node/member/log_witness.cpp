@@ -7,38 +7,131 @@
 #include "wire/probe_method.h"
 
 namespace upwell {
+namespace {
 
-Task<Status> AwaitLogWitness(const LogView& log, const NodeOptions& options, Caller& caller,
-                             Follower& follower, NodeId bookmarked) {
-  const LogState& state = log.state();
+constexpr int kRoundsPerTimeout = 10;
+constexpr int kQuietTimeouts = 3;
+
+// Those that may have served this life of the cluster.
+std::set<NodeId> Witnesses(const LogState& state) {
+  std::set<NodeId> nodes;
+  for (const auto& [id, node] : state.nodes) {
+    if (!node.drained && node.member != MemberId{}) nodes.insert(id);
+  }
+  return nodes;
+}
+
+}  // namespace
+
+Task<Status> LogWitness::Await(std::function<Status()> listen) {
+  const LogState& state = log_.state();
   const std::uint64_t batch = state.last_batch;
   const bool has_formed = state.shards.front().home_owner != NodeId{};
-  std::vector<std::uint32_t> nodes;
-  for (const auto& [id, member] : state.members) {
-    const bool is_own =
-        options.id != NodeId{} ? member.node == options.id : log.AddressOf(id) == options.address;
-    if (is_own || member.node == bookmarked) co_return Status();
-    if (!state.nodes.at(member.node).drained) nodes.push_back(Raw(member.node));
-  }
-  if (!has_formed || nodes.empty() || batch <= options.trust_log_through) co_return Status();
-  // A member that runs either is the committer, or will soon log something to change that.
-  const std::string committer = log.AddressOf(state.committer);
-  const pb::ProbeRequest request;
-  for (int tries = 1; state.last_batch == batch; ++tries) {
-    const MonotonicTime next = Now() + options.failure_timeout;
-    if ((co_await caller.Call<ProbeMethod>(committer, request, next)).ok()) break;
-    if (tries == 3) {
-      spdlog::warn(
-          "waiting to start until one of the nodes {} has started, since only they can tell "
-          "whether etcd has its newest data. If none of them can, and etcd was surely not put back "
-          "to an earlier copy, start this node with trust_log_through = {}",
-          fmt::join(nodes, ", "), batch);
+  if (!has_formed || batch <= options_.trust_log_through) trusted_.Set(true);
+  heard_[Own()] = bookmark_.IsSure();
+  const Duration timeout = options_.failure_timeout;
+  MonotonicTime warn_at = Now() + kQuietTimeouts * timeout;
+  Scope asking;
+  if (!trusted_.ready()) {
+    for (const NodeId node : Witnesses(state)) {
+      if (node != Own()) asking.Spawn(Ask(node));
     }
-    co_await SleepUntil(next);
-    const Status read = co_await follower.DirectBarrier();
+  }
+  // Only a node that runs makes the log grow.
+  while (state.last_batch == batch && !HasHeardEnough() &&
+         !co_await trusted_.Wait(Now() + timeout / kRoundsPerTimeout)) {
+    if (listen) UPWELL_CO_TRY(std::exchange(listen, nullptr)());
+    if (Now() > warn_at) {
+      warn_at = kNever;
+      std::vector<std::string> absent;
+      for (const NodeId node : Unheard()) absent.push_back(fmt::format("node {}", Raw(node)));
+      if (!membership_.archive_seen()) absent.emplace_back("the archive");
+      spdlog::warn(
+          "waiting to start, since what is absent may know that etcd lacks its newest data: {}. If "
+          "that cannot come back, and etcd was surely not put back to an earlier copy, start this "
+          "node with trust_log_through = {}",
+          fmt::join(absent, ", "), batch);
+    }
+    if (Unheard().empty() && !HasHeardEnough() && !membership_.archive_seen()) {
+      const Status checked = co_await membership_.CheckLogAgainstArchive();
+      if (checked.code() == Code::kDataLoss) co_return checked;
+    }
+    const Status read = co_await follower_.DirectBarrier();
     if (read.code() != Code::kUnavailable) UPWELL_CO_TRY(read);
   }
+  trusted_.Set(true);
   co_return Status();
+}
+
+Answered<WitnessMethod> LogWitness::Testify(const pb::Empty& /*request*/) {
+  Answer<pb::WitnessResponse> answer;
+  answer.message.set_cluster_id(log_.state().found.cluster_id());
+  answer.message.set_life(log_.state().found.life());
+  answer.message.set_node(Raw(Own()));
+  answer.message.set_runs(trusted_.ready());
+  answer.message.set_is_sure(bookmark_.IsSure());
+  co_return answer;
+}
+
+NodeId LogWitness::Own() const {
+  if (bookmark_.node() != NodeId{}) return bookmark_.node();
+  if (options_.id != NodeId{}) return options_.id;
+  for (const NodeId node : Witnesses(log_.state())) {
+    if (log_.state().AddressOf(node) == options_.address) return node;
+  }
+  return {};
+}
+
+Task<> LogWitness::Ask(NodeId node) {
+  const LogState& state = log_.state();
+  const std::string address = state.AddressOf(node);
+  const Duration timeout = options_.failure_timeout;
+  for (;; co_await Sleep(timeout / kRoundsPerTimeout)) {
+    const auto reply = co_await caller_.Call<WitnessMethod>(address, {}, Now() + timeout);
+    if (!reply.ok()) {
+      // A node of 0.3.0 knows no such call, but answers a probe once it runs.
+      if (state.level < Level::kRelease04 &&
+          (co_await caller_.Call<ProbeMethod>(address, {}, Now() + timeout)).ok()) {
+        trusted_.Set(true);
+      }
+      continue;
+    }
+    const pb::WitnessResponse& word = reply->message;
+    if (word.cluster_id() != state.found.cluster_id() || word.life() != state.found.life())
+      continue;
+    // It speaks for its own disk, whoever had its address before.
+    heard_[NodeId{word.node()}] = word.is_sure();
+    if (word.runs()) trusted_.Set(true);
+  }
+}
+
+std::set<NodeId> LogWitness::Unheard() const {
+  std::set<NodeId> nodes = Witnesses(log_.state());
+  std::erase_if(nodes, [this](NodeId node) { return heard_.contains(node); });
+  return nodes;
+}
+
+bool LogWitness::HasHeardEnough() const {
+  const LogState& state = log_.state();
+  const std::set<NodeId> witnesses = Witnesses(state);
+  if (witnesses.empty() || (Unheard().empty() && membership_.archive_seen())) return true;
+  // A machine that was left alone has acknowledged edits with no second bookmark.
+  bool has_members = false;
+  bool member_heard = false;
+  for (const auto& [id, member] : state.members) {
+    has_members |= witnesses.contains(member.node);
+    member_heard |= heard_.contains(member.node);
+  }
+  if (has_members && !member_heard) return false;
+  std::vector<NodeId> in_doubt;
+  for (const NodeId node : witnesses) {
+    if (const auto word = heard_.find(node); word == heard_.end() || !word->second)
+      in_doubt.push_back(node);
+  }
+  const bool by_machine = SpansMachines(state);
+  return std::ranges::all_of(in_doubt, [&](NodeId node) {
+    return node == in_doubt.front() || (by_machine && state.ShareMachine(node, in_doubt.front()));
+  });
 }
 
 }  // namespace upwell

@@ -1,16 +1,56 @@
-// Keeps a node that was away from taking over a log whose last members have not seen it again.
+// Keeps nodes from starting on a log that etcd may have been put back to.
 #pragma once
 
+#include <functional>
+#include <map>
+#include <set>
+
 #include "node/common/options.h"
+#include "node/member/log_witness.pb.h"
+#include "node/member/membership.h"
 #include "node/replica/follower.h"
+#include "node/replica/log_bookmark.h"
 #include "rpc/caller.h"
+#include "wire/peer_methods.h"
 
 namespace upwell {
 
-// Only the members at the log's end can tell whether it went on, and etcd was put back since. Any
-// other node waits here until one of them has started, which takes the check of its bookmark.
-// `bookmarked` is the node that this disk last served.
-Task<Status> AwaitLogWitness(const LogView& log, const NodeOptions& options, Caller& caller,
-                             Follower& follower, NodeId bookmarked);
+using WitnessMethod = PeerMethod<116, pb::Empty, pb::WitnessResponse>;
+
+// A commit is acknowledged once two machines have its bookmark. So a log has every such commit if
+// all machines but one have checked it against theirs. A disk that is empty or a copy proves
+// nothing. If that leaves more than one machine in doubt, all nodes and the archive must be heard.
+class LogWitness {
+ public:
+  LogWitness(const LogView& log, const NodeOptions& options, Caller& caller, Follower& follower,
+             const LogBookmark& bookmark, Membership& membership)
+      : log_(log),
+        options_(options),
+        caller_(caller),
+        follower_(follower),
+        bookmark_(bookmark),
+        membership_(membership) {}
+
+  // Returns once enough witnesses are heard, or a node runs that has heard them. Calls `listen`
+  // before it waits, since they may be waiting too. Requires that the bookmark's check passed.
+  Task<Status> Await(std::function<Status()> listen);
+
+  Answered<WitnessMethod> Testify(const pb::Empty& request);
+
+ private:
+  NodeId Own() const;
+  Task<> Ask(NodeId node);
+  std::set<NodeId> Unheard() const;
+  bool HasHeardEnough() const;
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Caller& caller_;
+  Follower& follower_;
+  const LogBookmark& bookmark_;
+  Membership& membership_;
+  std::map<NodeId, bool> heard_;  // Whether each is sure.
+  Future<bool> trusted_;
+};
 
 }  // namespace upwell

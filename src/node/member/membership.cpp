@@ -125,7 +125,8 @@ Task<Status> Membership::CheckLogAgainstArchive() {
   };
   if (is_later()) UPWELL_CO_TRY(co_await follower_.DirectBarrier());
   if (!is_later()) {
-    archive_seen_ = newest >= logged;  // Or else it is not mounted, or is an older copy.
+    // Or else it is not mounted, or is an older copy. The first release stored no pulses.
+    archive_seen_ = newest >= logged && (!pulses.empty() || state.level == Level::kRelease01);
     co_return Status();
   }
   co_return LogWentBackwards(

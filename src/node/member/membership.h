@@ -35,13 +35,17 @@ class Membership {
   // set or the node is drained.
   Task<Result<NodeExit>> Run(Future<bool> stop);
 
+  // Fails with kDataLoss if the archive has seen a later log.
+  Task<Status> CheckLogAgainstArchive();
+  // Whether that check has found the archive.
+  bool archive_seen() const { return archive_seen_; }
+
   bool stopping() const { return stopping_; }
 
  private:
   // Every lease and commit passes etcd's leader, so a machine in quarantine must not keep it.
   Task<> ShedLeaderInQuarantine();
   Task<Status> TryOpen();
-  Task<Status> CheckLogAgainstArchive();
   Task<> CheckLogOnceArchiveAnswers();
   Task<Status> Found(bool directory_is_used);
   Task<> Register();

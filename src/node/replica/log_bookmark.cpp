@@ -16,6 +16,8 @@ constexpr std::int64_t kSyncedSlots = 2;
 // A third is written at once, and never waits for a sync, which would slow the journal's. It
 // outlives the process, and also the machine unless the drive loses its cache.
 constexpr std::int64_t kUnsyncedSlot = kSyncedSlots;
+// A fourth holds the file's own stamp, which a copy of it does not match.
+constexpr std::int64_t kStampSlot = kUnsyncedSlot + 1;
 // Unless a commit waits for it, the bookmark may lag by this much.
 constexpr Duration kGapBetweenSyncs = 100ms;
 constexpr Duration kGapBetweenWrites = 2ms;
@@ -27,7 +29,22 @@ struct StoredPlace {
   LogBookmark::Place place;
 };
 
+struct StoredStamp {
+  std::uint64_t checksum;
+  std::uint64_t stamp;
+};
+
 }  // namespace
+
+bool SpansMachines(const LogState& state) {
+  std::optional<NodeId> first;
+  for (const auto& [id, node] : state.nodes) {
+    if (node.drained || node.member == MemberId{}) continue;
+    if (first && !state.ShareMachine(*first, id)) return true;
+    first = id;
+  }
+  return false;
+}
 
 Status LogWentBackwards(std::string_view evidence) {
   return Error(Code::kDataLoss,
@@ -47,8 +64,13 @@ LogBookmark::LogBookmark(const LogView& log, Runtime& runtime, Disk& disk, Calle
 
 Task<Status> LogBookmark::Load() {
   UPWELL_CO_LET(files, co_await disk_.List());
-  if (std::ranges::count(files, kFileName, &FileEntry::name) == 0) co_return Status();
+  const auto entry = std::ranges::find(files, kFileName, &FileEntry::name);
+  if (entry == files.end()) co_return Status();
   UPWELL_CO_LET(file, co_await disk_.Open(kFileName));
+  const auto stamp = co_await ReadExactly(file, kStampSlot * kSectorBytes, sizeof(StoredStamp));
+  if (stamp.code() != Code::kDataLoss) UPWELL_CO_TRY(stamp);
+  is_copy_ = stamp.ok() && IsSealed(stamp->span(), 0) &&
+             RecordAt<StoredStamp>(stamp->span()).stamp != entry->stamp;
   for (std::int64_t slot = 0; slot <= kUnsyncedSlot; ++slot) {
     const auto bytes = co_await ReadExactly(file, slot * kSectorBytes, sizeof(StoredPlace));
     if (bytes.code() != Code::kDataLoss) UPWELL_CO_TRY(bytes);
@@ -103,6 +125,11 @@ Status LogBookmark::Check() const {
 Task<> LogBookmark::Run() {
   Scope syncing;
   syncing.Spawn(Follow(synced_));
+  const auto stamp = [this]() -> Task<> {
+    // A copy is as good as the original once it is up to date.
+    while (synced_.saved_batch == 0 || !(co_await Stamp()).ok()) co_await synced_.tried.Wait();
+  };
+  syncing.Spawn(stamp());
   co_await Follow(written_);
 }
 
@@ -120,13 +147,11 @@ Task<> LogBookmark::Follow(Track& track) {
       place.node = Raw(self->second.node);
       place.member = Raw(self->first);
     }
-    track.saving_since = Now();
     // The journal reports a disk that fails.
-    track.failing = !(co_await (this->*track.save)(place)).ok();
-    track.saving_since.reset();
-    if (!track.failing) track.saved_batch = place.batch;
+    const bool failing = !(co_await (this->*track.save)(place)).ok();
+    if (!failing) track.saved_batch = place.batch;
     track.tried.NotifyAll();
-    if (track.failing) {
+    if (failing) {
       co_await Sleep(kGapBetweenSyncs);
     } else if (track.awaited_batch <= track.saved_batch) {
       co_await track.awaited.Wait(Now() + track.gap);
@@ -134,57 +159,100 @@ Task<> LogBookmark::Follow(Track& track) {
   }
 }
 
-Task<bool> LogBookmark::AwaitOwn(std::uint64_t batch, std::optional<Duration> patience) {
-  Track& track = synced_;
-  track.awaited_batch = std::max(track.awaited_batch, batch);
-  if (track.saved_batch < batch) track.awaited.NotifyAll();
-  while (track.saved_batch < batch) {
-    if (patience && track.failing) co_return false;
-    if (!co_await track.tried.Wait(patience ? track.saving_since.value_or(Now()) + *patience
-                                            : kNever)) {
-      co_return false;
-    }
-  }
-  co_return true;
+void LogBookmark::Hurry(std::uint64_t batch) {
+  synced_.awaited_batch = std::max(synced_.awaited_batch, batch);
+  if (synced_.saved_batch < batch) synced_.awaited.NotifyAll();
 }
 
 Task<> LogBookmark::AwaitSynced(Duration patience) {
   const std::uint64_t batch = log_.state().last_batch;
-  if (co_await AwaitOwn(batch, patience)) co_return;
-  const Future<bool> noted;
-  pb::BookmarkRequest request;
-  request.set_batch(batch);
-  const auto ask = [&](MemberId member) -> Task<> {
-    const bool done = member == log_.self()
-                          ? co_await AwaitOwn(batch)
-                          : (co_await caller_.Call<BookmarkMethod>(log_.AddressOf(member), request,
-                                                                   Now() + kNoteTimeout))
-                                .ok();
-    if (!done) co_return;
-    noted.Set(true);
-    if (member != log_.self()) stand_in_ = member;
-  };
-  Scope asking;
-  asking.Spawn(ask(log_.self()));
-  // It begins with the member that helped last, and asks one more whenever its patience runs out.
-  for (MemberId next = stand_in_; !noted.ready();) {
-    const auto& members = log_.state().members;
-    auto member = members.lower_bound(next);
-    if (member == members.end()) member = members.begin();
-    if (member != members.end()) {
-      next = MemberId{Raw(member->first) + 1};
-      if (member->first == log_.self() && members.size() > 1) continue;
-      if (member->first != log_.self()) asking.Spawn(ask(member->first));
-    }
-    co_await noted.Wait(Now() + patience);
+  Hurry(batch);
+  // A second is asked soon, so that one which has failed hardly holds up a commit.
+  std::size_t helpers = 1;
+  for (MonotonicTime widen_at = Now() + patience / 8; !IsNoted(batch);) {
+    AskHelpers(batch, helpers);
+    co_await synced_.tried.Wait(widen_at);
+    if (Now() < widen_at) continue;
+    ++helpers;
+    widen_at = Now() + patience;
   }
 }
 
+bool LogBookmark::AreApart(MemberId a, MemberId b, bool by_machine) const {
+  const LogState& state = log_.state();
+  if (a == b || !state.members.contains(a) || !state.members.contains(b)) return false;
+  return !by_machine || !state.ShareMachine(state.members.at(a).node, state.members.at(b).node);
+}
+
+bool LogBookmark::IsNoted(std::uint64_t batch) {
+  const LogState& state = log_.state();
+  std::erase_if(helpers_, [&](const auto& helper) {
+    return !helper.second.asked && !state.members.contains(helper.first);
+  });
+  std::vector<MemberId> noted;
+  if (synced_.saved_batch >= batch) noted.push_back(log_.self());
+  for (const auto& [member, helper] : helpers_) {
+    if (helper.noted_batch >= batch && state.members.contains(member)) noted.push_back(member);
+  }
+  if (noted.empty()) return false;
+  // Members of 0.3.0 cannot help.
+  if (state.level < Level::kRelease04) return true;
+  const bool by_machine = SpansMachines(state);
+  const auto is_apart = [&](MemberId other) { return AreApart(noted.back(), other, by_machine); };
+  if (std::ranges::any_of(noted, is_apart)) return true;
+  return std::ranges::none_of(state.members, [&](const auto& member) {
+    return state.InGoodStanding(member.first) && is_apart(member.first);
+  });
+}
+
+// Those that answered last are asked first.
+void LogBookmark::AskHelpers(std::uint64_t batch, std::size_t count) {
+  const LogState& state = log_.state();
+  const bool by_machine = SpansMachines(state);
+  std::vector<MemberId> members;
+  for (const auto& [id, member] : state.members) {
+    if (id != log_.self() && state.InGoodStanding(id)) members.push_back(id);
+  }
+  count = std::min(count, members.size());
+  const auto last = members.begin() + static_cast<std::ptrdiff_t>(count);
+  std::ranges::partial_sort(members, last, std::greater(), [&](MemberId member) {
+    return std::tuple(AreApart(log_.self(), member, by_machine), helpers_[member].noted_batch,
+                      ~Raw(member));
+  });
+  members.resize(count);
+  for (const MemberId member : members) {
+    Helper& helper = helpers_[member];
+    if (helper.noted_batch < batch && !std::exchange(helper.asked, true))
+      asking_.Spawn(Ask(member));
+  }
+}
+
+Task<> LogBookmark::Ask(MemberId member) {
+  pb::BookmarkRequest request;
+  request.set_batch(log_.state().last_batch);
+  const auto reply =
+      co_await caller_.Call<BookmarkMethod>(log_.AddressOf(member), request, Now() + kNoteTimeout);
+  if (!reply.ok()) co_await Sleep(kGapBetweenSyncs);
+  helpers_[member] = {.noted_batch = reply.ok() ? request.batch() : 0};
+  synced_.tried.NotifyAll();
+}
+
 Answered<BookmarkMethod> LogBookmark::Note(const pb::BookmarkRequest& request) {
-  if (!co_await Within(Now() + kNoteTimeout, AwaitOwn(request.batch()))) {
-    co_return Error(Code::kUnavailable, "its disk has not noted batch {}", request.batch());
+  Hurry(request.batch());
+  for (const MonotonicTime end = Now() + kNoteTimeout; synced_.saved_batch < request.batch();) {
+    if (!co_await synced_.tried.Wait(end))
+      co_return Error(Code::kUnavailable, "its disk has not noted batch {}", request.batch());
   }
   co_return Answer<pb::Empty>{};
+}
+
+Task<Status> LogBookmark::Stamp() {
+  UPWELL_CO_LET(files, co_await disk_.List());
+  const auto entry = std::ranges::find(files, kFileName, &FileEntry::name);
+  if (entry == files.end()) co_return Status();
+  const Bytes bytes = Bytes::Copy(BytesOf(StoredStamp{0, entry->stamp}));
+  Seal(Writable(bytes), 0);
+  co_return co_await WriteJoined(runtime_, file_, kStampSlot * kSectorBytes, {bytes});
 }
 
 Task<Status> LogBookmark::Save(Place place) {

@@ -1,9 +1,11 @@
 // Remembers, on a node's disk, how far the node has read the log.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
+#include "base/scope.h"
 #include "base/signal.h"
 #include "node/replica/log_view.h"
 #include "rpc/caller.h"
@@ -42,12 +44,15 @@ class LogBookmark {
   bool had_left() const { return had_left_; }
   // The node that left the bookmark, if any has.
   NodeId node() const { return IsOfThisLog() ? NodeId{loaded_->node} : NodeId{}; }
+  // Whether the bookmark is in the very file that the node wrote. A copy may be an old one.
+  bool IsSure() const { return IsOfThisLog() && !is_copy_; }
 
   // Moves the bookmark along with the log. Requires that `Check` passed.
   Task<> Run();
 
-  // Waits until a bookmark has reached the log's present end, and is synced. If this disk is
-  // failing, or has kept a save waiting for `patience`, another member's will do.
+  // Waits until the log's present end is in synced bookmarks on two machines, or on two nodes if
+  // the cluster has one machine. If only one is up, that will do. It asks one more member whenever
+  // `patience` runs out.
   Task<> AwaitSynced(Duration patience);
   Answered<BookmarkMethod> Note(const pb::BookmarkRequest& request);
 
@@ -58,15 +63,24 @@ class LogBookmark {
     Duration gap;  // Between saves that nobody waits for.
     std::uint64_t saved_batch = 0;
     std::uint64_t awaited_batch = 0;
-    std::optional<MonotonicTime> saving_since = std::nullopt;
-    bool failing = false;
     Signal awaited = {};
     Signal tried = {};
   };
 
+  // What a member has been asked to note.
+  struct Helper {
+    std::uint64_t noted_batch = 0;
+    bool asked = false;
+  };
+
   bool IsOfThisLog() const;
+  bool AreApart(MemberId a, MemberId b, bool by_machine) const;
+  bool IsNoted(std::uint64_t batch);
+  void AskHelpers(std::uint64_t batch, std::size_t count);
+  Task<> Ask(MemberId member);
+  void Hurry(std::uint64_t batch);
+  Task<Status> Stamp();
   Task<> Follow(Track& track);
-  Task<bool> AwaitOwn(std::uint64_t batch, std::optional<Duration> patience = {});
   Task<Status> Save(Place place);
   Task<Status> SaveUnsynced(Place place);
   Task<Status> Write(std::int64_t slot, Place place);
@@ -75,15 +89,20 @@ class LogBookmark {
   Runtime& runtime_;
   Disk& disk_;
   Caller& caller_;
-  MemberId stand_in_{};  // The member that last noted a batch for this one.
   std::shared_ptr<File> file_;
   std::optional<Place> loaded_;
   bool batch_differs_ = false;
   bool had_left_ = false;
+  bool is_copy_ = false;
   std::int64_t next_slot_ = 0;  // Never the one that holds the newest place.
   Track written_;
   Track synced_;
+  std::map<MemberId, Helper> helpers_;
+  Scope asking_;
 };
+
+// Whether the nodes that are not drained are on several machines.
+bool SpansMachines(const LogState& state);
 
 // What a node says as it stops. `evidence` says how it knows.
 Status LogWentBackwards(std::string_view evidence);
