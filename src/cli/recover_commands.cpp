@@ -17,7 +17,9 @@ using Paths = std::vector<std::filesystem::path>;
 
 Task<Status> Salvage(HostRuntime& runtime, const NodeSetup& setup, std::string member_dir) {
   UPWELL_CO_LET(stores, OpenSharedStores(runtime, setup));
-  UPWELL_CO_TRY(co_await AwaitEmptyLog(*stores.log));
+  // It goes on with what an interrupted run has copied.
+  const Status empty = co_await AwaitEmptyLog(*stores.log);
+  if (empty.code() != Code::kAlreadyExists) UPWELL_CO_TRY(empty);
   UPWELL_CO_LET(last,
                 Blame("--from-etcd", co_await SalvageLog(runtime, setup, member_dir, *stores.log)));
   fmt::print(

@@ -14,12 +14,34 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Whether the target's log, which ends at `last`, is what an interrupted copy has left.
+Task<Result<bool>> IsPartOf(LogStore& source, const LogSnapshot& snapshot, LogStore& target,
+                            std::uint64_t last) {
+  if (last < snapshot.last_batch) co_return false;
+  UPWELL_CO_LET(stored, co_await target.ReadSnapshot());
+  if (stored.last_batch != snapshot.last_batch || stored.state != snapshot.state) co_return false;
+  if (last == snapshot.last_batch) co_return true;
+  UPWELL_CO_LET(original, co_await source.Read(last));
+  UPWELL_CO_LET(copy, co_await target.Read(last));
+  co_return !original.empty() && !copy.empty() && original.front() == copy.front();
+}
+
 Task<Result<std::uint64_t>> CopyLog(LogStore& source, LogStore& target) {
   UPWELL_CO_LET(end, co_await source.Barrier());
   if (end == 0) co_return Error(Code::kNotFound, "it holds no log; check `etcd_prefix`");
   UPWELL_CO_LET(snapshot, co_await source.ReadSnapshot());
-  std::uint64_t last = snapshot.last_batch;
-  UPWELL_CO_TRY(co_await target.Trim(std::move(snapshot)));
+  UPWELL_CO_LET(last, co_await target.Barrier());
+  if (last == 0) {
+    last = snapshot.last_batch;
+    UPWELL_CO_TRY(co_await target.Trim(std::move(snapshot)));
+  } else {
+    UPWELL_CO_LET(is_part, co_await IsPartOf(source, snapshot, target, last));
+    if (!is_part) {
+      co_return Error(Code::kAlreadyExists,
+                      "etcd holds another log already. If it is this cluster's and sound, just "
+                      "start the nodes. Otherwise start etcd on new, empty directories");
+    }
+  }
   while (last < end) {
     UPWELL_CO_LET(batches, co_await source.Read(last + 1));
     if (batches.empty()) co_return Error(Code::kDataLoss, "its log lacks batch {}", last + 1);

@@ -304,7 +304,7 @@ class Node {
   ShardMover mover_{log_, options_, counters_, appender_, election_, adaptive_};
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
-                             pulse_, world_.log, appender_};
+                             pulse_, world_.log, appender_,      counters_};
   Forwarder forwarder_{log_, caller_};
   CommitService commits_{log_,      options_,  world_.runtime, pacer_,  barriers_,  relay_,
                          appender_, bookmark_, checkpointer_,  leases_, forwarder_, counters_};

@@ -105,6 +105,8 @@ Health Judge(const ClusterStatus& status) {
   if (const std::int64_t backlog = CounterOf(Totals(status), "backlog_bytes_now"); backlog > 0) {
     says.push_back(fmt::format("The archive is behind by {}, which waits on the nodes' disks.",
                                FormatSize(backlog)));
+  } else if (CounterOf(Totals(status), "unflushed_now") > 0) {
+    says.emplace_back("The archive is behind: its recovery point lacks the newest changes.");
   } else if (health.healthy) {
     says.emplace_back("The archive has every acknowledged write.");
   }

@@ -43,7 +43,15 @@ def test_the_steps_for_many_machines_work_beside_a_new_etcd_with_the_same_ids(tm
         for machine in MACHINES:
             (tmp_path / f"etcd-{machine}").rename(tmp_path / f"old-{machine}")
         config = tmp_path / "etc/upwell.toml"
-        site.found(lambda: upwell("recover", "--config", config, "--from-etcd", tmp_path / "old-3"))
+
+        def recover_in_two_runs():
+            # The member that stopped early has just the start of the log, as a cut-off run leaves.
+            words = ["recover", "--config", config, "--from-etcd"]
+            upwell(*words, tmp_path / "old-1")
+            upwell(*words, tmp_path / "old-3")
+            assert "another log" in upwell(*words, tmp_path / "old-1", check=False).stderr
+
+        site.found(recover_in_two_runs)
         assert site.connect("reader")["a"][:].tolist() == [3] * 4
     finally:
         site.scrap()

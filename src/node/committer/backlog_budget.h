@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "base/counters.h"
 #include "base/limits.h"
 #include "base/time.h"
 #include "node/replica/log_view.h"
@@ -14,9 +15,15 @@ namespace upwell {
 class BacklogBudget {
  public:
   // Zero means no limit.
-  explicit BacklogBudget(Duration flush_time) : flush_time_(flush_time) {}
+  BacklogBudget(Duration flush_time, const LogView& log, Counters& counters)
+      : flush_time_(flush_time), log_(log), uploaded_bytes_(counters["archive_written_bytes"]) {}
 
   void OnRecord(const AppliedRecord& applied, MonotonicTime now);
+
+  // The most that write-back will store for a change, as it is logged. Zero if there is no limit.
+  double BytesOf(const pb::Change& change) const;
+  // Counts a commit that is on its way to the log, until this is called with the opposite sign.
+  void AddQueued(double bytes) { queued_bytes_ += bytes; }
 
   // Whether write-back should start, so that writers need not wait.
   bool IsHalfSpent() const { return Passes(budget_bytes_ / 2); }
@@ -24,9 +31,15 @@ class BacklogBudget {
   bool IsSpent() const { return Passes(budget_bytes_); }
 
  private:
-  bool Passes(double bytes) const { return flush_time_ > 0s && waiting_bytes_ > bytes; }
+  bool Passes(double bytes) const {
+    return flush_time_ > 0s && waiting_bytes_ + queued_bytes_ > bytes;
+  }
 
   Duration flush_time_;
+  const LogView& log_;
+  const std::int64_t& uploaded_bytes_;  // By this node.
+  std::int64_t uploaded_before_ = 0;    // At the checkpoint.
+  double queued_bytes_ = 0;
   double budget_bytes_ = kMiB;  // Until a checkpoint has been timed.
   double waiting_bytes_ = 0;
   double checkpoint_bytes_ = 0;  // Those of them that the newest checkpoint covers.

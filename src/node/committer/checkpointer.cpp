@@ -32,7 +32,7 @@ constexpr std::int64_t kRecordBytes = 256;
 
 Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, Runtime& runtime,
                            GuardedArchive& archive, PulseKeeper& pulse, LogStore& log_store,
-                           Appender& appender)
+                           Appender& appender, Counters& counters)
     : log_(log),
       options_(options),
       runtime_(runtime),
@@ -40,6 +40,7 @@ Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, Runti
       pulse_(pulse),
       log_store_(log_store),
       appender_(appender),
+      backlog_(options.flush_time, log, counters),
       last_checkpoint_(Now()),
       last_progress_(Now()) {}
 

@@ -21,8 +21,8 @@ namespace upwell {
 class Checkpointer {
  public:
   Checkpointer(const LogView& log, const NodeOptions& options, Runtime& runtime,
-               GuardedArchive& archive, PulseKeeper& pulse, LogStore& log_store,
-               Appender& appender);
+               GuardedArchive& archive, PulseKeeper& pulse, LogStore& log_store, Appender& appender,
+               Counters& counters);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -49,7 +49,7 @@ class Checkpointer {
   // Of the changes that no trim can free yet.
   std::int64_t HeldBytes() const { return change_bytes_ - trimmable_bytes_; }
 
-  const BacklogBudget& backlog() const { return backlog_; }
+  BacklogBudget& backlog() { return backlog_; }
   // The newest root's record. Never zero.
   Version last_archived() const { return last_archived_; }
 
@@ -77,7 +77,7 @@ class Checkpointer {
   PulseKeeper& pulse_;
   LogStore& log_store_;
   Appender& appender_;
-  BacklogBudget backlog_{options_.flush_time};
+  BacklogBudget backlog_;
   Version last_archived_{1};
   Version wanted_{};
   Version last_change_{};

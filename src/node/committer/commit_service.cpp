@@ -1,5 +1,7 @@
 #include "node/committer/commit_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/limits.h"
 #include "base/sabotage.h"
 #include "grid/reference.h"
@@ -215,9 +217,14 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   // meanwhile.
   const std::optional<Outcome> decided = log_.machine().Decided(IdOf(change));
   const bool repeat = decided && !Sabotaged("forget-decided-ids");
+  BacklogBudget& backlog = checkpointer_.backlog();
+  const double queued_bytes = repeat ? 0 : backlog.BytesOf(change);
+  backlog.AddQueued(queued_bytes);
+  absl::Cleanup queued = [&] { backlog.AddQueued(-queued_bytes); };
   if (!repeat) co_await PlaceNewArrays(runtime_, log_.state(), change);
   const auto before = repeat || !EditsCatalog(request) ? nullptr : log_.state().catalog;
   const Result<Outcome> outcome = repeat ? *decided : co_await appender_.Append(std::move(record));
+  std::move(queued).Invoke();
   if (outcome.code() == Code::kOutdated) co_return NotNow(outcome.status().message());
   UPWELL_CO_TRY(outcome);
 

@@ -65,6 +65,8 @@ void StatusService::ReadGauges() {
   counters["level_now"] = Raw(log_.state().level);
   counters["known_level_now"] = Raw(options_.release.level);
   counters["unarchived_commits_now"] = log_.machine().unarchived().size();
+  counters["unflushed_now"] =
+      log_.IsCommitter() && !checkpointer_.Flushed(log_.state().version) ? 1 : 0;
   if (options_.annotate) options_.annotate(counters);
 }
 
