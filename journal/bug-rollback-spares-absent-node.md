@@ -20,8 +20,4 @@ names a batch, so one that is left in the file does no harm later.
 **Tests.** `OldLog.IsNotTakenOverByANodeThatWasAway`, `OldLog.ANodeThatWasAwayGoesOnAloneIfTheOperatorTrustsTheLog` and
 `OldLog.StopsNodesWhoseDisksWentBackWithItOnceALateArchiveAnswers`.
 
-**What remains.** If the nodes' disks go back along with etcd, only the archive can tell, and old cells are served until it
-is mounted.
-
-`test_no_node_serves_an_old_copy_of_etcd` in `tests/cluster/test_etcd_known_issues.py` shows that, and is expected to
-fail.
+[A later fix](bug-rollback-with-one-witness.md) widened this check.

@@ -15,5 +15,4 @@ committer's own.
 
 **Tests.** `OldLog.IsNoticedThoughEveryDiskWasSlow` and `OldLog.IsNoticedThoughTheCommittersDiskWasFailing`.
 
-**What remains.** Only the node with that bookmark is sure to stop. The others' disks can be just as after a power cut
-from which that one machine did not return, and the cluster must go on after that.
+[A later fix](bug-rollback-with-one-witness.md) made it two bookmarks.

@@ -14,7 +14,11 @@ progress, so it does not time out. The script says that it is flushing, and agai
 
 Rejected: acknowledging only what is archived. It is exact, but every write would wait for a whole checkpoint.
 
-**Cost.** In a job, a burst longer than that time goes at the archive's pace. Outside Slurm the setting is off.
+**Bugs of the first fix.** It counted only the written cells of commits that were in the log. So many writers passed at once, a few cells of
+many chunks counted as little, and zeros earned a budget that noise then spent. A tester, which was a model, saw `close` take 72 s where 2 s were set.
+The budget now counts queued commits and whole chunks, and takes the archive's pace from the bytes that were stored.
+
+**Cost.** Cells that compress well get no more room than others. In a job, a burst longer than that time goes at the archive's pace. Outside Slurm the setting is off.
 
 **What is left.** The budget is an estimate. One commit that is larger than it, or an archive that slows down, can still outlast
 `KillWait`. `in-use` then stays, the output lacks its last line, and a job on the same machines gets the writes back unless
