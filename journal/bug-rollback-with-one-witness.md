@@ -13,6 +13,7 @@ disk has served, whatever its address.
 
 **Fixes that failed.** Waiting for every node and the archive after each full stop kept the cluster down after a power cut that took
 one node. Asking two helpers for each commit cost a slow committer too much, as `LargeCluster.RelaysKeepASlowCommitterFreeForWrites` showed.
+Nodes that all had new addresses waited for each other, as `test_stored.py` showed, so such a node now goes by the archive.
 
 **Cost.** Each commit waits for a call to another machine and a sync there, beside the committer's own. After a full stop with two machines
 absent, even of one rack, the others wait for `trust_log_through`. So do the nodes of a copied cluster while one of them or the archive is absent.

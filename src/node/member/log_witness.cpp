@@ -52,7 +52,7 @@ Task<Status> LogWitness::Await(std::function<Status()> listen) {
           "node with trust_log_through = {}",
           fmt::join(absent, ", "), batch);
     }
-    if (Unheard().empty() && !HasHeardEnough() && !membership_.archive_seen()) {
+    if ((Unheard().empty() || HasMoved()) && !HasHeardEnough() && !membership_.archive_seen()) {
       const Status checked = co_await membership_.CheckLogAgainstArchive();
       if (checked.code() == Code::kDataLoss) co_return checked;
     }
@@ -80,6 +80,10 @@ NodeId LogWitness::Own() const {
     if (log_.state().AddressOf(node) == options_.address) return node;
   }
   return {};
+}
+
+bool LogWitness::HasMoved() const {
+  return log_.state().nodes.contains(Own()) && log_.state().AddressOf(Own()) != options_.address;
 }
 
 Task<> LogWitness::Ask(NodeId node) {
@@ -123,6 +127,8 @@ bool LogWitness::HasHeardEnough() const {
     member_heard |= heard_.contains(member.node);
   }
   if (has_members && !member_heard) return false;
+  // Nodes that all have new addresses cannot find each other, so the archive's word must do.
+  if (HasMoved() && membership_.archive_seen()) return true;
   std::vector<NodeId> in_doubt;
   for (const NodeId node : witnesses) {
     if (const auto word = heard_.find(node); word == heard_.end() || !word->second)

@@ -39,6 +39,7 @@ class LogWitness {
 
  private:
   NodeId Own() const;
+  bool HasMoved() const;
   Task<> Ask(NodeId node);
   std::set<NodeId> Unheard() const;
   bool HasHeardEnough() const;
