@@ -6,14 +6,10 @@
 
 **Cause.** The command asked for each node alone, and the log refused only the last.
 
-**Fix.** The command counts the nodes that would stay before it asks for the first.
+**Fix.** The request names all of the machine's nodes. The committer tries them on a copy of the log's state, and logs all or none, one request at a time. It costs nothing.
 
-**A fix that failed.** I had the committer refuse any one node whose whole machine it could not spare while founders are missing. That also refused a single node that
-can go, as `LateFounder.KeepsTheSecondMachineFromBeingDrained` showed.
+**Fixes that failed.** Counting in the command missed nodes that were both down and draining, founders that had never joined, and drains that raced. That count stays only for
+a committer of 0.3.0. Refusing any one node whose whole machine could not be spared also refused a single node that can go, as
+`LateFounder.KeepsTheSecondMachineFromBeingDrained` showed.
 
-**What is left.** The committer still judges each node alone. So some nodes can be retired before a refusal if founders have never joined, if another node is both down and being drained, or if two drains race.
-
-**Test.** `tests/cluster/test_drain_machine.py`.
-
-`test_a_refused_drain_retires_no_node_while_another_is_down_and_draining` in `tests/cluster/test_open_bugs.py` shows
-the second case that is left, and is expected to fail.
+**Tests.** `tests/cluster/test_drain_machine.py`.

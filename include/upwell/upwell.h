@@ -247,6 +247,8 @@ class Cluster {
   // Has every change refused, or taken again, and then flushes.
   Status SetClosed(bool closed, const Progress& progress = {}) const;
   Status Drain(std::uint32_t node, const Progress& progress = {}) const;
+  // Drains all of them, or refuses and drains none.
+  Status DrainTogether(const std::vector<std::uint32_t>& nodes) const;
   Status Rebalance(const Progress& progress = {}) const;
 
   // Drops cached copies from every node's memory, and from its disk too if `disk`.

@@ -236,6 +236,16 @@ Status Cluster::Drain(std::uint32_t node, const Progress& progress) const {
   return AdministerToEnd(*state_, request, progress);
 }
 
+Status Cluster::DrainTogether(const std::vector<std::uint32_t>& nodes) const {
+  pb::AdminRequest request;
+  request.mutable_drain_with()->Assign(nodes.begin(), nodes.end());
+  for (const std::uint32_t node : nodes) {
+    request.set_drain(node);
+    UPWELL_TRY(AdministerToEnd(*state_, request, {}));
+  }
+  return {};
+}
+
 Status Cluster::Rebalance(const Progress& progress) const {
   pb::AdminRequest request;
   request.set_rebalance(true);

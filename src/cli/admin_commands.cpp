@@ -1,6 +1,4 @@
 // flush, close, reopen, evict, drain, rebalance, lost and repair.
-#include <future>
-
 #include "base/status.h"
 #include "cli/commands.h"
 #include "cli/target.h"
@@ -53,17 +51,11 @@ Status DrainMachine(const Cluster& cluster, const ClusterStatus& status,
   if (leaving.empty())
     return Error(Code::kInvalidArgument,
                  "NODE_ID: {:?} is no node's number or machine; see `upwell status`", machine);
-  // The log would refuse only the last ones, once the others were gone for good.
+  // A committer of 0.3.0 would refuse only the last ones, once the others were gone for good.
   if (staying < 2)
     return Error(Code::kInvalidArgument,
                  "draining {} would leave fewer than two nodes; add one first", machine);
-  std::vector<std::future<Status>> drains;
-  drains.reserve(leaving.size());
-  for (const std::uint32_t node : leaving)
-    drains.push_back(
-        std::async(std::launch::async, [&cluster, node] { return cluster.Drain(node, {}); }));
-  for (std::future<Status>& drain : drains) UPWELL_TRY(drain.get());
-  return {};
+  return cluster.DrainTogether(leaving);
 }
 
 // A node that is down cannot say what its machine ran, but the committer misses etcd's member.

@@ -3,13 +3,9 @@
 The README's known issues describe them.
 """
 
-import contextlib
-import subprocess
-
 import numpy as np
 import pytest
 import xarray as xr
-from harness import BINARY, free_ports, wait_until
 
 import upwell
 
@@ -52,29 +48,3 @@ def test_values_keep_their_labels_if_another_part_writes_the_coordinate(cluster,
     except ValueError:
         return
     assert dict(zip(run["x"][:].tolist(), run["sst"][0].tolist(), strict=True)) == {10: 1, 20: 2}
-
-
-@pytest.mark.xfail(reason="a node that is down and draining is counted as staying", strict=False)
-def test_a_refused_drain_retires_no_node_while_another_is_down_and_draining(cluster, tmp_path):
-    def states():
-        return [node["state"] for node in cluster.status()["nodes"]]
-
-    with contextlib.ExitStack() as stack:
-        for number in (4, 5):
-            words = [BINARY, "node", "--config", cluster.dir / "upwell.toml", "--machine=other"]
-            words += [f"--dir={tmp_path}/{number}", f"--listen=127.0.0.1:{free_ports(1)}"]
-            last = stack.enter_context(subprocess.Popen([*words, "--http=off"]))
-            stack.callback(last.kill)
-            wait_until(lambda count=number: states() == ["up"] * count)
-        # Node 5 cannot hand its writes over while the archive is away, and dies amid its drain.
-        (cluster.dir / "archive").rename(tmp_path / "away")
-        cluster.connect().create_array("a", (1, 256), "int8", chunks=(1, 1))[:] = 1
-        cluster.run("drain", 5, "--timeout=1s", check=False)
-        assert states()[4] == "draining"
-        last.kill()
-        wait_until(lambda: states()[4] == "down")
-        (tmp_path / "away").rename(cluster.dir / "archive")
-
-        refused = cluster.run("drain", cluster.status()["nodes"][0]["machine"], check=False)
-        assert "fewer than two nodes" in refused.stderr
-        assert states()[:3] == ["up"] * 3

@@ -124,7 +124,10 @@ TEST(FalseDeath, CostsAnArrayThatNeverGrowsOnlyAFewBarriers) {
   FalseDeath story(false);
   const ReadOptions known{story.reader->handle.reader->array()->facts()->info.shape_version};
   const auto barriers_after_more_reads = [&] {
-    for (int i = 0; i < 200; ++i) EXPECT_TRUE(story.Read(story.cells, known).status.ok());
+    for (int i = 0; i < 200; ++i) {
+      EXPECT_TRUE(story.Read(story.cells, known).status.ok());
+      story.scenario.world.RunFor(10ms);  // Or chance decides how many overtake the lease's record.
+    }
     story.scenario.AwaitWhole();
     return story.scenario.testbed.node_counters["barrier_reads"];
   };

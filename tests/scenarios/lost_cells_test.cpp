@@ -504,6 +504,7 @@ TEST_F(LostCells, ARepairDoesNotTakeARemnantForTheImageThatMendedIt) {
   world_.RunFor(1min);
   const auto with_remnant = objects;
   ReturnDisk(old_disks_.front());
+  Flush();  // Or a journal might still mend the chunk again.
   auto lost = LoseIndex(/*packs_too=*/true);
   for (const auto& object : with_remnant) {
     if (object.first.starts_with("shards/")) objects.insert(object);

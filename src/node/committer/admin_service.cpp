@@ -1,5 +1,6 @@
 #include "node/committer/admin_service.h"
 
+#include "log/membership.h"
 #include "placement/homes.h"
 
 namespace upwell {
@@ -9,19 +10,19 @@ constexpr Duration kAdminWait = 1s;
 
 // The operator counts on machines that the log has never heard of. Without the last that it knows,
 // writes would have to wait for them.
-Status CheckSecondMachineStays(const LogState& state, NodeId leaver) {
+Status CheckSecondMachineStays(const LogState& state, const std::set<NodeId>& leaving) {
   std::set<NodeId> nodes;
   for (const auto& [id, node] : state.nodes) {
     if (!node.draining) nodes.insert(id);
   }
   const auto has_homes = [](const ShardEntry& shard) { return shard.home_owner != NodeId{}; };
   if (std::ranges::none_of(state.shards, has_homes) || !SpanMachines(state, nodes)) return {};
-  nodes.erase(leaver);
+  for (const NodeId node : leaving) nodes.erase(node);
   if (!AwaitSecondMachine(state, nodes)) return {};
   return Error(Code::kUnavailable,
                "without node {} one machine would be left, and only {} of the {} founding nodes "
                "have joined; start the others, or new nodes in their place, and then drain it",
-               Raw(leaver), state.nodes.size(), state.found.founders());
+               Raw(*leaving.rbegin()), state.nodes.size(), state.found.founders());
 }
 
 pb::AdminResponse Progress(bool done, std::int64_t shards_left) {
@@ -86,13 +87,27 @@ Task<Status> AdminService::Start(const pb::AdminRequest& request) {
     UPWELL_CO_LET(outcome, co_await appender_.Append(std::move(record)));
     co_return outcome.status;
   }
-  if (request.has_drain()) {
-    const auto node = log_.state().nodes.find(NodeId{request.drain()});
-    if (node != log_.state().nodes.end() && node->second.draining) co_return Status();
-    UPWELL_CO_TRY(CheckSecondMachineStays(log_.state(), NodeId{request.drain()}));
-    co_return co_await LogDrain(NodeId{request.drain()}, false);
-  }
+  if (request.has_drain()) co_return co_await StartDrain(request);
   co_return Status();
+}
+
+// The log judges each node alone, so this tries them all on a copy of its state first.
+Task<Status> AdminService::StartDrain(const pb::AdminRequest& request) {
+  const auto turn = co_await drain_turn_.Acquire();
+  LogState trial = log_.state();
+  std::set<NodeId> leaving = {NodeId{request.drain()}};
+  for (const std::uint32_t node : request.drain_with()) leaving.insert(NodeId{node});
+  std::erase_if(leaving, [&](NodeId node) {
+    return trial.nodes.contains(node) && trial.nodes.at(node).draining;
+  });
+  if (leaving.empty()) co_return Status();
+  UPWELL_CO_TRY(CheckSecondMachineStays(trial, leaving));
+  std::vector<pb::Record> records;
+  for (const NodeId node : leaving) {
+    records.emplace_back().mutable_drain()->set_node(Raw(node));
+    UPWELL_CO_TRY(ApplyMembership(trial, records.back()));
+  }
+  co_return co_await appender_.AppendAll(std::move(records));
 }
 
 Task<Result<pb::AdminResponse>> AdminService::Advance(const pb::AdminRequest& request,
@@ -122,14 +137,14 @@ Task<Result<pb::AdminResponse>> AdminService::AdvanceDrain(NodeId node) {
   checkpointer_.Want(emptied);
   if (!checkpointer_.Flushed(emptied)) co_return Progress(false, 0);
   UPWELL_CO_TRY(CheckNothingAwaited(state, node));
-  UPWELL_CO_TRY(co_await LogDrain(node, true));
+  UPWELL_CO_TRY(co_await LogDrained(node));
   co_return Progress(true, 0);
 }
 
-Task<Status> AdminService::LogDrain(NodeId node, bool done) {
+Task<Status> AdminService::LogDrained(NodeId node) {
   pb::Record record;
   record.mutable_drain()->set_node(Raw(node));
-  record.mutable_drain()->set_done(done);
+  record.mutable_drain()->set_done(true);
   UPWELL_CO_LET(outcome, co_await appender_.Append(std::move(record)));
   co_return outcome.status;
 }

@@ -1,6 +1,7 @@
 // Carries out an operator's flush, drain or rebalance, on the committer.
 #pragma once
 
+#include "base/semaphore.h"
 #include "node/committer/checkpointer.h"
 #include "node/committer/shard_mover.h"
 #include "node/replica/log_view.h"
@@ -30,7 +31,8 @@ class AdminService {
   Task<Status> Start(const pb::AdminRequest& request);
   Task<Result<pb::AdminResponse>> Advance(const pb::AdminRequest& request, Version ticket);
   Task<Result<pb::AdminResponse>> AdvanceDrain(NodeId node);
-  Task<Status> LogDrain(NodeId node, bool done);
+  Task<Status> StartDrain(const pb::AdminRequest& request);
+  Task<Status> LogDrained(NodeId node);
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -38,6 +40,7 @@ class AdminService {
   Appender& appender_;
   ShardMover& mover_;
   Checkpointer& checkpointer_;
+  Semaphore drain_turn_{1};
   std::map<NodeId, Version> emptied_at_;  // When a draining node was first seen with no shard.
 };
 
