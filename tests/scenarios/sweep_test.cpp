@@ -78,9 +78,10 @@ class Sweep : public testing::Test {
   ReaderStats ReadAll(Duration think, double jitter, std::int64_t steps = kSteps) {
     Job job = Open();
     const auto spread = std::chrono::duration_cast<Duration>(think * jitter);
+    Dice pace(1);  // Its own, so that the job is the same whatever else the cluster does.
     for (std::int64_t step = 0; step < steps; ++step) {
       Read(job, {Steps(step, step + 1)});
-      world_.RunFor(world_.dice().Between({think - spread, think + spread}));
+      world_.RunFor(pace.Between({think - spread, think + spread}));
     }
     return job.reader->stats();
   }
