@@ -5,6 +5,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 [The manual](../README.md#manual) describes it as it is. In entries up to 0.3.0, a table's rows often include the changes above them.
 
 Each file `bug-NAME.md` records one bug: who found it, its cause, the fix and the test. [The testers' findings](testers.md) sum up the search for them.
+Three more files settle [the eased fault tests](eased-tests.md), [where the documents disagreed](contradictions.md) and [an unexplained stall](unexplained-stall.md).
 
 ## Keeping the promises
 
