@@ -18,5 +18,4 @@ with dates.
 
 **Tests.** `test_new_steps_must_have_the_labels_of_their_commit` and the four after it in `tests/python/test_values.py`.
 
-`test_values_keep_their_labels_if_another_part_writes_the_coordinate` in `tests/cluster/test_open_bugs.py` shows the
-limit for tickets and ranks, and is expected to fail.
+Tickets and ranks were later [bound to their labels](bug-part-outlives-its-labels.md), and [compared with each other](bug-part-relabels-anothers-values.md).

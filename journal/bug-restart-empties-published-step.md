@@ -9,4 +9,6 @@ succeeded, and the published cells were fill.
 
 **Fix.** Each is guarded by its own array too, and the label's by every variable.
 
+**Left.** If the other client publishes after the old label was emptied, its cells stay, but the step has no time.
+
 **Test.** `test_a_planned_restart_empties_nothing_that_is_published_meanwhile` in `tests/python/test_parts_and_labels.py`.

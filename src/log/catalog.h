@@ -39,6 +39,7 @@ struct StepMarks {
   RangeSet rewritten;         // Withdrawn, and written to since.
   std::int64_t restarts = 0;  // These two are as in `ArrayInfo`.
   bool late = false;
+  std::int64_t withdrawals = 0;  // How often it was told to unpublish.
 };
 
 // Shared as a constant: an edit makes a new one.

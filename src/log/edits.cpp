@@ -11,6 +11,7 @@
 #include "log/edit_rights.h"
 #include "log/encoding.h"
 #include "log/layout_rules.h"
+#include "log/own_steps.h"
 #include "log/references.h"
 #include "log/source_rules.h"
 #include "log/step_rules.h"
@@ -92,11 +93,22 @@ class Editor {
       UPWELL_TRY(CheckSharedDims(catalog_, array->spec, rights_));
       UPWELL_TRY(CheckHoldsSource(*array));
     }
+    if (state_.level >= Level::kRelease04) MarkOwnSteps();
     if (state_.level >= Level::kRelease03 && !restores_) UPWELL_TRY(Expire());
     return std::move(result_);
   }
 
  private:
+  void MarkOwnSteps() {
+    for (const auto& [group, dim] : PartingGroups(*state_.catalog, catalog_, edited_arrays_)) {
+      Attributes attributes = *catalog_.groups.at(group);
+      attributes[OwnStepsKey(dim)] = "true";
+      PutGroup(group, std::move(attributes));
+      for (ArrayEntry& array : PartedArrays(catalog_, group, dim))
+        Put(std::make_shared<const ArrayEntry>(std::move(array)));
+    }
+  }
+
   Status UpdateRetention() {
     for (const auto& [id, steps] : ChangedWindows(*state_.catalog, catalog_, edited_arrays_)) {
       UPWELL_TRY(Revise(Raw(id), [steps](ArrayEntry& array) {
@@ -665,6 +677,13 @@ Status CheckShape(Level level, const Catalog& catalog, const pb::Edit::ExpectSha
   const auto array = catalog.Find(ArrayId{expected.array()});
   if (!array) return NoSuchArray(ArrayId{expected.array()});
   const bool is_new_level = level >= Level::kRelease04;
+  if (is_new_level && expected.has_withdrawals()) {
+    if (expected.withdrawals() == array->steps.withdrawals) return {};
+    return Error(Code::kInvalidArgument,
+                 "'{}' has restarted since a part that writes or publishes it was made, so nothing "
+                 "was committed; make the parts again",
+                 array->spec.name);
+  }
   const bool same_shape =
       array->shape_version == Version{expected.shape_version()} ||
       (is_new_level && expected.has_restarts() && expected.restarts() == array->steps.restarts);

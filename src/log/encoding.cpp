@@ -96,6 +96,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   EncodeRuns(entry.steps.rewritten, out->mutable_rewritten());
   out->set_restarts(entry.steps.restarts);
   out->set_late(entry.steps.late);
+  out->set_withdrawals(entry.steps.withdrawals);
   out->set_first_grown(Raw(entry.first_grown));
   out->set_length_unleased(entry.length_unleased);
   if (entry.settled_steps) out->set_settled_steps(*entry.settled_steps);
@@ -206,7 +207,8 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                 .passed_over = DecodeRuns(entry.passed_over()),
                 .rewritten = DecodeRuns(entry.rewritten()),
                 .restarts = entry.restarts(),
-                .late = entry.late()}};
+                .late = entry.late(),
+                .withdrawals = entry.withdrawals()}};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <list>
 #include <map>
+#include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -88,9 +90,46 @@ Status CheckAppendsAgree(const std::vector<pb::Edit>& edits) {
   return {};
 }
 
+// Each has compared its values' labels with those that were stored, or that it writes itself.
+Status CheckLabelsAgree(const std::vector<pb::Change>& parts, const pb::Change& change) {
+  struct Uses {
+    std::set<const pb::Change*> relying;
+    std::set<const pb::Change*> relabelling;
+    std::set<std::tuple<std::int64_t, std::int64_t, std::uint64_t>> written;
+  };
+  std::map<std::uint64_t, Uses> coordinates;
+  const auto note = [&coordinates](const pb::Change& part) {
+    for (const pb::Edit& edit : part.edits()) {
+      const pb::Edit::ExpectShape& expected = edit.expect_shape();
+      if (edit.take().relabels()) coordinates[edit.take().array()].relabelling.insert(&part);
+      if (expected.has_restarts()) coordinates[expected.array()].relying.insert(&part);
+      if (expected.labels_start() < expected.labels_stop()) {
+        coordinates[expected.array()].written.emplace(
+            expected.labels_start(), expected.labels_stop(), expected.labels_digest());
+      }
+    }
+  };
+  std::ranges::for_each(parts, note);
+  note(change);
+  const auto overlap = [](const auto& a, const auto& b) { return std::get<1>(a) > std::get<0>(b); };
+  for (const auto& [array, uses] : coordinates) {
+    const bool is_alone = uses.relying.size() == 1 && uses.relying == uses.relabelling;
+    if (uses.relabelling.empty() ||
+        ((uses.relying.empty() || is_alone) &&
+         std::ranges::adjacent_find(uses.written, overlap) == uses.written.end())) {
+      continue;
+    }
+    return {Code::kInvalidArgument,
+            "one part of this commit rewrites labels that another relies on or writes otherwise, "
+            "so nothing was committed; commit the new labels first"};
+  }
+  return {};
+}
+
 }  // namespace
 
 Status AddParts(std::vector<pb::Change> parts, pb::Change& change) {
+  UPWELL_TRY(CheckLabelsAgree(parts, change));
   std::vector<pb::Edit> edits = MergeEdits(parts);
   edits.insert(edits.end(), change.edits().begin(), change.edits().end());
   UPWELL_TRY(CheckAppendsAgree(edits));

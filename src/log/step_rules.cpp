@@ -161,6 +161,7 @@ void PublishSteps(const LogState& state, ArrayEntry& array, std::int64_t start, 
 }
 
 void WithdrawSteps(const LogState& state, ArrayEntry& array, std::int64_t from) {
+  if (KeepsMarks(state)) ++array.steps.withdrawals;
   array.published.Remove(from, kMaxExtent);
   array.steps.rewritten.Remove(from, kMaxExtent);
   if (state.level < Level::kRelease03 || from >= array.withdrawn_from.value_or(StepCount(array)))

@@ -6,6 +6,7 @@ import ctypes
 import numpy as np
 import pytest
 from stateful.c_client import CClient, Refused, _Box
+from test_inner_groups import MONTHS, assert_untouched, by_hand
 from test_steps import new_run
 
 
@@ -26,6 +27,17 @@ def append(store):
 
     with contextlib.closing(CClient(store.address)) as client, contextlib.ExitStack() as cleanup:
         yield append
+
+
+@pytest.mark.parametrize("months", [0, MONTHS])
+def test_an_inner_group_with_steps_of_its_own_is_left_alone(store, name, append, months):
+    run = new_run(store, name, ())
+    normals = by_hand(run, months)
+    for step in range(MONTHS + 1):
+        append(run, step, step)
+    assert normals.sizes["time"] == months
+    if months:
+        assert_untouched(normals, None)
 
 
 def test_a_nest_needs_a_new_time_and_does_not_grow_alone(store, name, append):

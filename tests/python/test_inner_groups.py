@@ -45,6 +45,46 @@ def assert_untouched(normals, latest):
 JOINS = [(make, steps) for make in (dated, from_xarray) for steps in (0, 2, MONTHS)]
 
 
+@pytest.mark.parametrize(("make", "steps"), [*JOINS, (undated, 0), (undated, 2)])
+@pytest.mark.parametrize("grow", ["append", "resize"])
+def test_a_run_passes_the_length_of_an_inner_group(store, name, make, steps, grow):
+    run = new_run(store, name, range(steps))
+    normals = make(store, run)
+    latest = normals.latest()
+    for hour in range(steps, MONTHS + 3):
+        if hour == MONTHS:
+            run.retain(2)
+            run.unpublish(MONTHS - 1)
+            assert xr.open_dataset(normals).sizes["time"] == MONTHS
+            add(run, MONTHS - 1)
+        if grow == "append":
+            add(run, hour)
+        else:
+            run.resize(time={"time": [hour]})
+            run["sst"][hour] = hour
+            run.publish(hour)
+        run.wait(hour, timeout=0)
+        with pytest.raises(ValueError, match="twice"):
+            add(run, hour)
+    assert run["sst"].dropped == [range(MONTHS + 1)]
+    assert_untouched(normals, latest)
+
+
+@pytest.mark.parametrize("dated", [False, True])
+def test_a_window_spares_an_inner_group_that_was_empty(store, name, dated):
+    run = new_run(store, name, ())
+    normals = by_hand(run, 0, dated)
+    run.retain(2)
+    if dated:
+        normals.append({"time": DAYS, "sst": CELLS})
+    else:
+        normals["sst"].append(CELLS)
+    for hour in range(MONTHS + 3):
+        add(run, hour)
+    assert run["sst"].dropped == [range(MONTHS + 1)]
+    assert_untouched(normals, MONTHS - 1)
+
+
 @pytest.mark.parametrize("grow", ["append", "resize"])
 def test_an_empty_inner_group_with_its_own_times_does_not_stop_the_run(store, name, grow):
     run = new_run(store, name, ())
@@ -71,6 +111,15 @@ def test_a_run_of_the_same_length_leaves_other_dates_alone(store, name, make):
     run.unpublish(MONTHS - 1)
     assert run["sst"].dropped == [range(2)]
     assert_untouched(normals, latest)
+
+
+def test_an_inner_group_does_not_hold_up_an_ensemble(store, name):
+    members = [new_run(store, f"{name}/m{number}", ()) for number in range(2)]
+    by_hand(members[0])
+    for hour in range(MONTHS + 1):
+        for member in members:
+            add(member, hour)
+        store[name].wait(hour, timeout=0)
 
 
 def test_a_nest_that_is_appended_with_its_run_shares_its_steps(store, name):

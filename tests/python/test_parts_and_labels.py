@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 import xarray as xr
-from test_steps import new_run
+from test_steps import add, new_run
 
 from upwell._commit import Draft
 from upwell._growing import grow
@@ -48,6 +48,19 @@ HOW = pytest.mark.parametrize("how", ["tickets", "ranks", "ticket and transactio
 
 
 @HOW
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("own", ["stored", "same", "new"])
+@pytest.mark.parametrize("size", [2, 5000])
+def test_no_part_rewrites_the_labels_of_anothers_values(store, name, how, order, own, size):
+    run, old = grid(store, name, size)
+    mine, other = (old[::-1], old) if own == "new" else (old, old[::-1])
+    labelled = [values(run, 0, mine)] + [(run["x"], np.s_[:], mine)] * (own != "stored")
+    with pytest.raises(ValueError, match="labels"):
+        commit_parts(store, name, how, *[labelled, [(run["x"], np.s_[:], other)]][::order])
+    assert (run["x"][:] == old).all() and not run["sst"][:].any()
+
+
+@HOW
 @pytest.mark.parametrize("tiles", [(np.s_[:], np.s_[:]), (np.s_[:2], np.s_[2:])])
 def test_parts_that_agree_may_rewrite_the_labels(store, name, how, tiles):
     run, old = grid(store, name, 4)
@@ -62,6 +75,20 @@ def stage(store, run, step, value, publish=True):
         if publish:
             part.publish(run, step)
     return part.ticket
+
+
+@pytest.mark.parametrize("publish", [False, True])
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_a_ticket_from_before_a_restart_is_refused(store, name, publish, restarts):
+    run = new_run(store, name)
+    for _ in range(restarts):
+        ticket = stage(store, run, 3, -1, publish)
+        run.unpublish(2)
+    add(run, 12)
+    with pytest.raises(ValueError, match="restart"), store.transaction() as change:
+        change.add_tickets([ticket])
+        change.publish(run, 3)
+    assert (run.latest(), run["sst"][3, 0]) == (2, 18)
 
 
 def test_tickets_from_after_a_restart_commit_one_by_one(store, name):

@@ -9,6 +9,7 @@
 #include "client/write/doubt.h"
 #include "client/write/emptying.h"
 #include "client/write/member_calls.h"
+#include "client/write/part_conditions.h"
 #include "client/write/staging.h"
 #include "client/write/tickets.h"
 #include "log/edits.h"
@@ -400,6 +401,8 @@ Task<Result<PlannedChange>> PlanPart(Client& client, const Transaction& transact
   for (pb::Edit& edit : edits) {
     if (edit.has_expect_shape()) edit.mutable_expect_shape()->set_of_part(true);
   }
+  UPWELL_CO_TRY(
+      co_await AddPartConditions(client, transaction, !transaction.share, change->message));
   co_return change;
 }
 
@@ -562,7 +565,11 @@ Task<Status> MeetRanks(Client& client, const RankPart& part) {
 Task<Result<Version>> Commit(Client& client, const Transaction& transaction, bool* in_doubt) {
   if (transaction.share) co_return co_await CommitShare(client, transaction, in_doubt);
   UPWELL_CO_LET(change, co_await PlanChange(client, transaction, Goal::kCommit));
-  if (!transaction.tickets.empty()) UPWELL_CO_TRY(co_await KnowCluster(client));
+  if (!transaction.tickets.empty()) {
+    UPWELL_CO_TRY(co_await KnowCluster(client));
+    UPWELL_CO_TRY(
+        co_await AddPartConditions(client, transaction, /*is_ticket=*/false, change.message));
+  }
   UPWELL_CO_TRY(AddTickets(client, transaction.tickets, change.message));
   if (!transaction.emptied.empty()) UPWELL_CO_TRY(co_await EmptyBoxes(client, transaction));
   if (change.message.edits().empty() && !WritesCells(change.message)) co_return Version{};

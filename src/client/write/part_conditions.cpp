@@ -1,0 +1,65 @@
+#include "client/write/part_conditions.h"
+
+#include <map>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "client/cluster/metadata.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kConditionsMadeAtOnce = 32;
+
+bool IsNamedAfterFirstDim(const ArraySpec& spec) {
+  return !spec.scalar && spec.name.ends_with("/" + spec.dims[0]);
+}
+
+// One span for all the writes, which may overlap each other.
+void NoteLabels(std::span<const BoxWrite* const> writes, pb::Edit::ExpectShape& out) {
+  out.set_labels_start(INT64_MAX);
+  for (const BoxWrite* write : writes) {
+    out.set_labels_start(std::min(out.labels_start(), write->box[0].start));
+    out.set_labels_stop(std::max(out.labels_stop(), write->box[0].stop));
+    out.set_labels_digest(Checksum(fmt::format("{} {} {}", out.labels_digest(),
+                                               ToString(write->box), Checksum(write->cells))));
+  }
+}
+
+}  // namespace
+
+Task<Status> AddPartConditions(Client& client, const Transaction& transaction, bool is_ticket,
+                               pb::Change& change) {
+  std::map<ArrayId, std::vector<const BoxWrite*>> arrays;
+  for (const BoxWrite& write : transaction.writes) {
+    const auto known = client.view().FindArray(ArrayId{write.array});
+    const bool may_label = !known || IsNamedAfterFirstDim(known->facts()->entry.spec);
+    if (!write.cells.empty() && (is_ticket || may_label))
+      arrays[ArrayId{write.array}].push_back(&write);
+  }
+  for (const Edit& edit : transaction.edits) {
+    const auto* publish = std::get_if<edit::Publish>(&edit);
+    if (publish != nullptr && is_ticket) arrays.try_emplace(ArrayId{publish->array});
+  }
+  if (arrays.empty()) co_return Status();
+  UPWELL_CO_LET(counts_withdrawals, co_await HasLevel(client, Level::kRelease04));
+  if (!counts_withdrawals) co_return Status();
+  std::vector<std::pair<ArrayId, pb::Edit::ExpectShape*>> conditions;
+  conditions.reserve(arrays.size());
+  for (const auto& [id, writes] : arrays)
+    conditions.emplace_back(id, change.add_edits()->mutable_expect_shape());
+  co_return co_await ForEach(
+      conditions.size(), kConditionsMadeAtOnce, [&](std::size_t i) -> Task<Status> {
+        const ArrayId id = conditions[i].first;
+        pb::Edit::ExpectShape& out = *conditions[i].second;
+        UPWELL_CO_LET(known, co_await RefreshArray(client, id));
+        const auto facts = known->facts();
+        out.set_array(Raw(id));
+        out.set_withdrawals(facts->entry.steps.withdrawals);
+        if (IsNamedAfterFirstDim(facts->entry.spec) && !arrays.at(id).empty())
+          NoteLabels(arrays.at(id), out);
+        co_return Status();
+      });
+}
+
+}  // namespace upwell
