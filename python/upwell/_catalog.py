@@ -8,6 +8,8 @@ from upwell._array import Array, open_arrays
 from upwell._session import Session
 from upwell._spec import dims_of
 
+_OWN_STEPS = "upwell:own_steps:"  # As in log/own_steps.h.
+
 
 def join(group: str, name: str) -> str:
     if not isinstance(name, str):
@@ -111,6 +113,12 @@ class Contents:
         """The paths of this group, which is at `path`, and of those that share its steps."""
         groups = {name.rpartition("/")[0] for name in self.sharing(dim)}
         return {join(path, group) if group else path for group in groups}
+
+    def own_dims(self) -> set[str]:
+        """Those along which it is marked as sharing no steps with the groups above it."""
+        return {
+            key.removeprefix(_OWN_STEPS) for key in self.attributes if key.startswith(_OWN_STEPS)
+        }
 
     def labels(self, dim: str) -> set[str]:
         """The arrays that label a dimension: its coordinate, times along it, and their bounds."""

@@ -105,3 +105,44 @@ def test_a_late_variable_that_is_written_again_shows(store, name, tmp_path):
     upwell.export_files(run, tmp_path / "out.nc", progress=False)
     for data in (opened(run), xr.load_dataset(tmp_path / "out.nc")):
         np.testing.assert_array_equal(data.diag[:, 0], [0, 12, 44, np.nan])
+
+
+def with_own_steps(store, name):
+    """A run, and in it a group with other dates and as many steps."""
+    run = new_run(store, name, ())
+    run.resize(time={"time": range(4)})
+    daily = run.create_group("daily")
+    units = {"units": "days since 2000-01-01"}
+    daily.create_array("time", 4, "i8", dims="time", attrs=units)[:] = range(4)
+    daily.create_array("sst", (4, 4), "f4", dims=("time", "x"))
+    write_steps(run, [0])
+    write_steps(daily, range(3))
+    return run, daily
+
+
+def write_steps(group, steps):
+    for step in steps:
+        group["sst"][step] = step
+        group.publish(step)
+
+
+def test_an_inner_group_with_its_own_steps_shows_those_that_it_published(store, name):
+    def shown():
+        return xr.open_groups(run, published=True)["/daily"].sst[:, 0].values.tolist()
+
+    run, daily = with_own_steps(store, name)
+    assert shown() == [0, 1, 2]
+    write_steps(run, range(1, 4))
+    daily.unpublish(1)
+    assert shown() == [0]
+
+
+def test_an_inner_group_with_its_own_steps_takes_no_labels_of_its_run(store, name, tmp_path):
+    run, daily = with_own_steps(store, name)
+    daily.delete("time")
+    before = xr.open_groups(run, cache=False)["/daily"]
+    upwell.export_files(daily, tmp_path / "daily.nc")
+    assert "time" not in xr.load_dataset(tmp_path / "daily.nc").variables
+    run["time"][0] = -1
+    daily.unpublish(2)
+    assert before.sst[0, 0] == 0

@@ -22,12 +22,18 @@ def _listed(attributes: dict[str, str]) -> list[str]:
     return str(_attributes.decode(attributes).get("coordinates", "")).split()
 
 
-def _coordinates(root: Contents, above: Contents) -> dict[str, _native.ArrayInfo]:
+def _coordinates(
+    root: Contents, above: Contents, own_dims: set[str]
+) -> dict[str, _native.ArrayInfo]:
     """The arrays of `above` that label those of `root`, and that it lacks. What an array names
     counts only if it goes along, or one variable would get the height of another."""
     taken = {i.spec.name: i for _, group in root.walk() for i in group.arrays.values()}
     own = {*root.arrays, *root.groups}
-    others = {name: info for name, info in above.ordered_arrays().items() if name not in own}
+    others = {
+        name: info
+        for name, info in above.ordered_arrays().items()
+        if name not in own and own_dims.isdisjoint(dims_of(info.spec))
+    }
     groups, sizes = root.listing().groups | {above.name: above.attributes}, root.sizes()
     bare = [outline(i.spec.name, dims_of(i.spec), i.spec.dtype, {}) for i in others.values()]
 
@@ -63,13 +69,13 @@ def _reused_at(session: Session, root: Contents, above: Contents, labels: Iterab
 
 
 def with_coordinates(session: Session, root: Contents) -> tuple[Contents, str]:
-    top, parent = root.ref, root.name
+    top, parent, own_dims = root.ref, root.name, root.own_dims()
     while parent := parent.rpartition("/")[0]:
         try:
             above = Contents.fetch(session, parent, levels=1)
         except (NotFound, PermissionDenied):  # It is outside the snapshot, or the user's groups.
             break
-        if found := _coordinates(root, above):
+        if found := _coordinates(root, above, own_dims):
             attributes = root.attributes
             if loose := [name for name in _listed(above.attributes) if name in found]:
                 names = " ".join([*_listed(attributes), *loose])
@@ -77,6 +83,7 @@ def with_coordinates(session: Session, root: Contents) -> tuple[Contents, str]:
             root = replace(root, attributes=attributes, arrays=root.arrays | found, lone=False)
             root = replace(root, reused_at=_reused_at(session, root, above, found))
             top = above.ref
+        own_dims |= above.own_dims()
     return root, top
 
 

@@ -107,12 +107,14 @@ def _published(root: Contents) -> dict[str, dict[str, Any]]:
         for path, group in root.walk():
             if dim in selections[path] or dim not in group.sizes():
                 continue
-            runs = _native.GroupSteps.of(group.listing(), dim).readable
+            try:
+                runs = _native.GroupSteps.of(group.listing(), dim).readable
+            except NotFound:  # It orders none of this group's arrays.
+                continue
             spans = [slice(run.start, run.stop) for run in runs] or [slice(0, 0)]
             kept = spans[0] if len(spans) == 1 else np.r_[tuple(spans)]
-            for inner, below in group.walk(path):
-                if below.sizes().get(dim) == group.sizes()[dim]:
-                    selections[inner][dim] = kept
+            for inner in group.groups_sharing(dim, path):
+                selections[inner][dim] = kept
     return selections
 
 

@@ -127,10 +127,12 @@ class RestartGuards:
 
     def __init__(self) -> None:
         self._labels: dict[tuple[str, str], list[_Labels]] = {}  # By group and dimension.
-        self._leaders: dict[tuple[str, str], tuple[Array, _native.ArrayInfo]] = {}
+        self._leaders: dict[tuple[str, str], tuple[Array, _native.ArrayInfo] | None] = {}
 
     def of(self, group: Contents, arrays: dict[str, Array]) -> dict[str, RestartGuard]:
         guards: dict[str, RestartGuard] = {}
+        for dim in group.own_dims():
+            self._labels[group.name, dim], self._leaders[group.name, dim] = [], None
         for dim, length in {} if group.lone else group.sizes().items():
             labels = self._labels_of(group, arrays, dim) if length else []
             if not labels or labels[0]._length != length:
