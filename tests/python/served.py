@@ -77,9 +77,9 @@ class Server:
         driver = "zarr3" if version == 3 else "zarr"
         return tensorstore.open({"driver": driver, "kvstore": place, "context": once}).result()
 
-    def gdal(self, path, target, **variables):
-        """Copies a 2-d array to a file of raw cells."""
-        with _adding_token(self) as url:
+    def gdal(self, path, target, last=None, **variables):
+        """Copies a 2-d array to a file of raw cells. No request after `last` gets a reply."""
+        with _adding_token(self, last) as url:
             words = ["gdal_translate", "-q", "-of", "ENVI", f'ZARR:"/vsicurl/{url}{path}"', target]
             # It looks for a coordinate x as far up as http://x/. The relay, its proxy, ends that.
             variables |= {"GDAL_HTTP_PROXY": url, "no_proxy": "127.0.0.1", "GDAL_HTTP_NETRC": "NO"}
@@ -87,11 +87,16 @@ class Server:
 
 
 @contextlib.contextmanager
-def _adding_token(server):
+def _adding_token(server, last):
     """Relays to the server, so that a tool which may ask other hosts never has the token."""
+    is_cut = threading.Event()
 
     class Relay(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
+            if is_cut.is_set():
+                return
+            if self.path == last:
+                is_cut.set()
             if not self.path.startswith("/"):
                 self.send_error(404)
                 return

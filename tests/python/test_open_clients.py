@@ -131,6 +131,66 @@ def test_a_late_variable_is_served_without_its_withdrawn_cells(server, store, na
             np.testing.assert_array_equal(data["diag"][:, 0], [0, 12, 44, np.nan])
 
 
+def tree_of_two_members(store, name, *others):
+    run = store.create_group(name)
+    run.create_array("time", 0, "i8", dims="time")
+    for path in ("m0/sst", "m1/sst", *others):
+        store.create_array(f"{name}/{path}", (0, 2), "f4", dims=("time", "x"))
+    for step in range(4):
+        cells = {"m0/sst": [step] * 2, "m1/sst": [10 + step] * 2}
+        run.append({"time": 6 * step} | cells | {path: [0, 0] for path in others})
+    return run
+
+
+def add_post(run):
+    post = xr.Dataset({"diag": (("time", "x"), np.full((4, 2), 7.0))})
+    upwell.to_upwell(xr.DataTree.from_dict({"post": post}), run, mode="a")
+
+
+def let_a_late_group_lag(run):
+    add_post(run)
+    run.append({"time": 24, "m0/sst": [4, 4], "m1/sst": [14, 14], "mean": [9, 9]})
+
+
+def restart_without_a_late_group(run):
+    add_post(run)
+    run.unpublish(2)
+    for step in (2, 3):
+        run["m0/sst"][step] = run["m1/sst"][step] = 20 + step
+        run.publish(step)
+
+
+def restart_one_member(run):
+    run["m0"].unpublish(2)
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("view", ["", "/published"])
+@pytest.mark.parametrize(
+    ("change", "others"),
+    [
+        (let_a_late_group_lag, ["mean"]),
+        (restart_without_a_late_group, []),
+        (restart_without_a_late_group, ["mean"]),
+        (restart_one_member, []),
+        (restart_one_member, ["mean"]),
+    ],
+)
+def test_groups_that_share_their_steps_open_as_a_tree(
+    server, store, name, change, others, view, version
+):
+    change(run := tree_of_two_members(store, name, *others))
+    served = server.store(f"{view}/zarr/{name}")
+    tree = xr.open_datatree(served, engine="zarr", zarr_format=version)
+    xr.testing.assert_equal(tree.load(), xr.open_datatree(run, published=True).load())
+
+
+def test_a_member_alone_shows_its_own_steps(server, store, name):
+    restart_one_member(tree_of_two_members(store, name))
+    assert server.zarr(f"/published/zarr/{name}/m1")["sst"][:, 0].tolist() == [10, 11, 12, 13]
+    assert server.get(f"/published/zarr/{name}/m0/sst/c/2/0")[0] == 400
+
+
 def on_a_mesh(url):
     coords = {"time": [0, 6], "lat": ("x", [1.0, 2.0])}
     data = xr.Dataset({"v": (("time", "x"), np.ones((2, 2)))}, coords)
@@ -177,3 +237,11 @@ def test_one_zarr_read_of_several_chunks_is_one_version(server, store, name, mon
     monkeypatch.setattr(type(served.store), "get", get_and_then_write)
     with zarr.config.set({"async.concurrency": 1}):
         assert len(set(served[:])) == 1
+
+
+@needs("gdal_translate")
+@pytest.mark.xfail(strict=True, reason="GDAL takes a chunk that it cannot fetch for an absent one")
+def test_gdal_fails_once_it_reaches_no_server(server, store, name, tmp_path):
+    store.create_array(name, (3, 2), "f4", chunks=(1, 2))[...] = 1
+    done = server.gdal(f"/zarr/{name}", tmp_path / "raw", last=f"/zarr/{name}/0.0")
+    assert done.returncode != 0 or np.fromfile(tmp_path / "raw", "f4").tolist() == [1] * 6

@@ -56,9 +56,39 @@ class Steps:
         restarted = [info.spec.order for info in group.arrays.values() if info.withdrawn]
         if not (address.published or restarted):
             return cls()
-        listing = replace(group, groups={}).listing()
+        return cls._along(
+            replace(group, groups={}), "" if address.published else restarted[0], address
+        )
+
+    @classmethod
+    def in_tree(cls, top: Contents, address: Address) -> dict[str, "Steps"]:
+        """For each group, by its relative path. Groups that share their steps with one above them
+        show the same, or they would not open as a tree."""
+        groups = dict(top.walk())
+        found = {path: cls.of(group, address) for path, group in groups.items()}
+        settled: set[str] = set()
+        for path, group in groups.items():
+            if path in settled or not group.groups:
+                continue
+            infos = (info for _, inner in group.walk() for info in inner.arrays.values())
+            restarted = [
+                i.spec.order for i in infos if i.withdrawn and i.spec.order in group.sizes()
+            ]
+            if (dim := found[path].dim or next(iter(restarted), None)) is None:
+                continue
+            shared = cls._along(group, dim, address)
+            for inner in group.groups_sharing(dim, path):
+                # Its own dimension and labels decide the chunks, which every client must agree on.
+                if (own := found[inner]).dim in (dim, None):
+                    found[inner] = replace(own, shown=shared.shown) if own.dim else shared
+                    settled.add(inner)
+        return found
+
+    @classmethod
+    def _along(cls, group: Contents, dim: str, address: Address) -> "Steps":
+        listing = group.listing()
         try:
-            steps = _native.GroupSteps.of(listing, "" if address.published else restarted[0])
+            steps = _native.GroupSteps.of(listing, dim)
         except NotFound:
             return cls()
         if address.published:

@@ -11,7 +11,7 @@ import json
 import math
 import re
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote
@@ -166,12 +166,11 @@ def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str
         raise LimitExceeded(
             f"{name!r} holds more than {MAX_CONSOLIDATED_ARRAYS} arrays; open a group within it"
         )
-    found = {}
+    found, steps = {}, Steps.in_tree(top, query.address)
     for path, group in groups.items():
         found[path] = _group_documents(group, version)
-        steps = Steps.of(group, query.address)
         for last, info in group.ordered_arrays().items():
-            found[join(path, last)] = _array_documents(query, info, steps, version)
+            found[join(path, last)] = _array_documents(query, info, steps[path], version)
     for path in found:
         zarr_target.check_name(path)
         if path.rpartition("/")[2] in _DOCUMENTS:
@@ -227,29 +226,60 @@ def _find_chunk(query: Query) -> tuple[Contents, str]:
     raise failure
 
 
+def _steps_in_trees(query: Query, array: Contents) -> Iterator[Steps]:
+    """Those that it has in the metadata of each group above it, from the nearest on."""
+    own = above = array.name.rpartition("/")[0]
+    while above:
+        try:
+            found = Steps.in_tree(Contents.fetch(query.session, above), query.address)
+        except (NotFound, PermissionDenied, InvalidArgument, LimitExceeded):  # No client has it.
+            return
+        if steps := found.get(own.removeprefix(above).lstrip("/")):
+            yield steps
+        above = above.rpartition("/")[0]
+
+
+def _within(position: list[int], chunks: list[int], ends: Sequence[int]) -> list[range]:
+    spans = zip(position, chunks, ends, strict=False)
+    return [range(at * length, min((at + 1) * length, end)) for at, length, end in spans]
+
+
+def _shown_chunk(query: Query, node: Contents, position: list[int]) -> list[int]:
+    """The chunk's shape. Raises unless the array's group shows it, or a tree above does: the
+    request does not say which of them its client has opened."""
+    (info,), own = node.arrays.values(), _steps_beside(query, node)
+    chunks = _chunks(query, info, own)
+
+    def check(steps: Steps) -> list[int]:
+        shape = steps.shape(info)
+        if len(position) != len(shape) or not all(shown := _within(position, chunks, shape)):
+            raise OutOfRange(f"{node.name!r} has the shape {shape}, and so no chunk {position}")
+        steps.check(info, shown)
+        return chunks
+
+    try:
+        return check(own)
+    except OutOfRange:
+        for steps in _steps_in_trees(query, node) if own.dim else ():
+            with contextlib.suppress(OutOfRange):
+                return check(steps)
+        raise
+
+
 def _cells(query: Query, node: Contents, position: list[int]) -> tuple[Any, list[int]]:
     """What a chunk holds within the array's shape, and the chunk's own shape."""
-    (info,), steps = node.arrays.values(), _steps_beside(query, node)
-    shape, chunks = steps.shape(info), _chunks(query, info, steps)
+    (info,) = node.arrays.values()
+    shape = shape_of(info.spec)
     position = [] if not shape and position == [0] else position  # A scalar, in version 2.
-
-    def within(ends: Sequence[int]) -> list[range]:
-        spans = zip(position, chunks, ends, strict=False)
-        return [range(at * length, min((at + 1) * length, end)) for at, length, end in spans]
-
-    if len(position) != len(shape) or not all(shown := within(shape)):
-        raise OutOfRange(f"{node.name!r} has the shape {shape}, and so no chunk {position}")
-    steps.check(info, shown)
+    chunks = _shown_chunk(query, node, position)
     # A client that knew a longer shape must not get fill for the steps that were then withdrawn.
-    array, taken = shared_handle(query.session, info.id), within(shape_of(info.spec))
+    array, taken = shared_handle(query.session, info.id), _within(position, chunks, shape)
     with contextlib.suppress(ShapeChanged):
         if not query.address.published:
             return read_cells(array._native, info, taken), chunks
     cells = np.asarray(array[(*(slice(span.start, span.stop) for span in taken), ...)])
     # It may have been withdrawn and written again meanwhile.
-    _steps_beside(query, now := Contents.fetch(query.session, node.name, levels=0)).check(
-        info, shown
-    )
+    _shown_chunk(query, now := Contents.fetch(query.session, node.name, levels=0), position)
     stale = {step for one in (info, *now.arrays.values()) for step in stale_steps(one)}
     return blank(cells, info.spec, taken, [*stale]), chunks
 
