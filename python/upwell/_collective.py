@@ -135,7 +135,7 @@ class Collective:
                 step(draft)
 
         try:
-            send(build, self._session.writer().commit)
+            send(self._session, build, self._session.writer().commit)
         except Exception as error:
             if steps is not None:  # It may never have got as far as the cluster.
                 with contextlib.suppress(Error):

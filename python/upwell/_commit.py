@@ -23,8 +23,9 @@ from upwell.errors import Error, LimitExceeded, OutcomeUnknown, ShapeChanged, Un
 T = TypeVar("T")
 U = TypeVar("U")
 
-# An append must win outright. Each loss is another client's success.
-MAX_APPEND_ATTEMPTS = 200
+# An append must win outright. One try counts for at most this share of the timeout, since it may be
+# large, or its process may have been suspended.
+TIMEOUT_SHARE_OF_A_TRY = 1 / (CHECKED_ATTEMPTS + 1)
 MAX_BACKOFF_S = 1.0
 
 _jitter = random.SystemRandom()  # Forked or seeded workers must not back off in step.
@@ -214,7 +215,7 @@ class Draft:
 def commit(session: Session, build: Callable[[Draft], T]) -> T:
     """Commits what `build` puts in a draft, and returns its result."""
     client = session.writer()
-    return send(build, lambda edits: client.commit(edits) if edits else None)[0]
+    return send(session, build, lambda edits: client.commit(edits) if edits else None)[0]
 
 
 @contextlib.contextmanager
@@ -228,10 +229,13 @@ def after_commit(done: str) -> Iterator[None]:
 
 def prepare(session: Session, build: Callable[[Draft], object]) -> bytes:
     """Stages what `build` puts in a draft, and returns its ticket."""
-    return send(build, session.writer().prepare)[1]
+    return send(session, build, session.writer().prepare)[1]
 
 
-def send(build: Callable[[Draft], T], deliver: Callable[[_native.Transaction], U]) -> tuple[T, U]:
+def send(
+    session: Session, build: Callable[[Draft], T], deliver: Callable[[_native.Transaction], U]
+) -> tuple[T, U]:
+    timeout_s, lost_s = session.endpoint.timeout_s, 0.0
     for attempt in itertools.count():
         draft, began = Draft(attempt), time.monotonic()
         try:
@@ -244,11 +248,12 @@ def send(build: Callable[[Draft], T], deliver: Callable[[_native.Transaction], U
         try:
             return result, deliver(draft.edits)
         except ShapeChanged:
-            if attempt == MAX_APPEND_ATTEMPTS:
+            if lost_s >= timeout_s:
                 break
         if attempt:
             took_s = time.monotonic() - began
             time.sleep(_jitter.uniform(0, min(took_s * 2**attempt, max(took_s, MAX_BACKOFF_S))))
+        lost_s += min(time.monotonic() - began, timeout_s * TIMEOUT_SHARE_OF_A_TRY)
     raise Unavailable(
-        f"other clients appended first {MAX_APPEND_ATTEMPTS} times; nothing changed, so try again"
+        f"other clients appended first for {timeout_s:g} s; nothing changed, so try again"
     )
