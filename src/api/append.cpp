@@ -107,6 +107,7 @@ class AppendPlanner {
     if (steps.count() == 0) return steps;
     for (const SeriesArray& array : arrays_) {
       UPWELL_TRY(CheckMayTake(array, steps));
+      UPWELL_TRY(CheckDropped(array, steps));
       if (!new_.repeat_labels && (!array.is_other_time || IsOneTimeForEachStep(array)))
         UPWELL_TRY(CheckLabelsAreNew(array, steps));
     }
@@ -218,17 +219,34 @@ class AppendPlanner {
   }
 
   // A dropped step never holds cells again. One that a window has dropped is taken all the same,
-  // since its cells would have expired, and so a restart keeps its indices.
+  // since its cells would have expired, and so a restart keeps its indices. Nor is one passed over
+  // by an append of its own time, which would then be there twice.
   std::int64_t PastDropped(std::int64_t start) const {
     for (std::int64_t tried = -1; std::exchange(tried, start) != start;) {
       for (const SeriesArray& array : arrays_) {
         for (const auto& [from, to] : array.dropped.runs()) {
-          if (to > array.info->expired_steps && from < start + new_.count && to > start)
+          if (to > array.info->expired_steps && from < start + new_.count && to > start &&
+              (new_.repeat_labels || !KeepsLabel(std::max(from, start), start)))
             start = std::max(to, next_);
         }
       }
     }
     return start;
+  }
+
+  // Cells are left out only for a time that was dropped with all those before it.
+  Status CheckDropped(const SeriesArray& array, const Range& steps) const {
+    if (!array.decides || coordinate_ == nullptr) return {};
+    const std::int64_t behind = StepsLeftBehind(array.dropped, array.shape[array.axis]);
+    for (std::int64_t step = std::max(steps.start, array.info->expired_steps);
+         step < std::min(steps.stop, length_); ++step) {
+      if (!Holds(array.dropped, step) || (step < behind && !Relabels(step, steps.start))) continue;
+      return Error(Code::kDropped,
+                   "the step of '{}' with the label {} was dropped, and cannot hold cells again; "
+                   "go on with a later step",
+                   array.info->spec.name, ToString(LabelAt(coordinate_->stored, step)));
+    }
+    return {};
   }
 
   Status CheckMayTake(const SeriesArray& array, const Range& steps) const {

@@ -1,0 +1,15 @@
+# A restart from before dropped steps stored its times twice
+
+**Found** by a tester, which was a model.
+
+**How it showed.** Steps were dropped by hand, or by a window that was then removed. The model restarted from among them. Python's append
+passed over the dropped steps, so its times were in the dataset twice and out of order. An append that names its step, as in C, was refused.
+
+**Cause.** Only steps that the present window had dropped could be gone through again. Any other dropped step was passed over, even by an
+append of that step's own time.
+
+**Fix.** An append never passes over a dropped step of its own time. If the step was dropped with all those before it, while later ones were
+kept, it is accepted and its cells are not stored, as for a window. Any other dropped step raises `Dropped`, since its cells would vanish
+without a word. All languages share the planner that does this.
+
+**Test.** `tests/python/test_restart_after_drop.py`.

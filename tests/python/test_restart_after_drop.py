@@ -1,0 +1,46 @@
+"""A model that restarts from before steps that were dropped, though no window holds them now."""
+
+import pytest
+from test_steps import add, hours_shown, new_run
+
+import upwell
+
+HOURS = [0, 6, 12, 18, 24, 30]
+
+
+@pytest.fixture
+def run(store, name):
+    return new_run(store, name, HOURS)
+
+
+@pytest.mark.parametrize("by_hand", [True, False])
+@pytest.mark.parametrize("at_once", [True, False])
+def test_its_steps_keep_their_indices(run, by_hand, at_once):
+    if by_hand:
+        run.drop(time=slice(0, 4))
+    else:
+        run.retain(steps=2)
+        run.retain(steps=None)
+    run.unpublish(2)
+    add(run, *HOURS[2:]) if at_once else [add(run, hour) for hour in HOURS[2:]]
+    assert (run["time"][:].tolist(), hours_shown(run)) == (HOURS, [24, 30])
+
+
+def test_it_may_write_by_index(run):
+    run.drop(time=slice(0, 4))
+    run.unpublish(2)
+    for step in range(2, 6):
+        run["sst"][step] = HOURS[step]
+        run.publish(step)
+    assert hours_shown(run) == [24, 30]
+    with pytest.raises(upwell.Dropped):
+        run["sst"][3] = 0
+
+
+@pytest.mark.parametrize("dropped", [slice(2, 3), slice(0, 6)], ids=["one", "all"])
+def test_a_step_that_was_dropped_to_be_made_again_is_refused(run, dropped):
+    run.drop(time=dropped)
+    run.unpublish(2)
+    with pytest.raises(upwell.Dropped, match="12"):
+        add(run, 12)
+    assert run["time"][:].tolist() == HOURS
