@@ -1,9 +1,11 @@
 // Ranks of two jobs that share one key.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <deque>
 
 #include "client/write/write.h"
+#include "log/encoding.h"
+#include "node/committer/collectives.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {
@@ -106,6 +108,65 @@ TEST_F(TwoJobs, LeaveARunThatHasWrittenAlone) {
   const std::size_t late_second = Launch(1);
   EXPECT_EQ(WriteTogether(late_first, late_second, 0), refused_);
   EXPECT_EQ(WriteTogether(first, second, 1), saved_);
+}
+
+// Parts that nodes have combined, and that name a rank twice.
+class CombinedRanks : public testing::Test {
+ protected:
+  static pb::Change Part(std::uint64_t id, std::uint32_t rank) {
+    pb::Change part;
+    part.set_id_low(id);
+    part.add_parts();
+    part.mutable_share()->set_id_low(1);
+    part.mutable_share()->set_ranks(3);
+    part.mutable_share()->set_rank(rank);
+    return part;
+  }
+
+  void Send(const std::vector<std::uint32_t>& ranks) {
+    pb::Change& part = parts_.emplace_back(Part(++ids_, ranks.front()));
+    if (ranks.size() > 1) {
+      for (const std::uint32_t rank : ranks) *part.add_prepared() = Part(++ids_, rank);
+    }
+    Scenario::Start(user_, Join(part));
+    scenario_.world.RunFor(1ms);
+  }
+
+  std::vector<std::uint32_t> committed_ranks;
+
+ private:
+  Task<Status> Join(const pb::Change& part) {
+    const Collectives::Decide decide = [&](pb::Change whole) -> Task<Result<pb::CommitResponse>> {
+      // A combined part's own entry only has the cells of those before it.
+      for (const pb::Change& entry : whole.prepared()) {
+        const auto combines = [&](const pb::Change& sent) {
+          return IdOf(sent) == IdOf(entry) && !sent.prepared().empty();
+        };
+        if (std::ranges::none_of(parts_, combines)) committed_ranks.push_back(entry.share().rank());
+      }
+      co_return pb::CommitResponse();
+    };
+    co_return (co_await collectives_.Join(part, {}, Now() + 10s, decide)).status();
+  }
+
+  Collectives collectives_;
+  std::deque<pb::Change> parts_;
+  std::uint64_t ids_ = 1;
+  Scenario scenario_{Scenario::Nodes(3)};
+  User& user_ = scenario_.AddUser("committer");
+};
+
+TEST_F(CombinedRanks, ThatOverlapCommitEachRankOnce) {
+  Send({0, 1});
+  Send({1, 2});
+  Send({2});
+  EXPECT_THAT(committed_ranks, testing::UnorderedElementsAre(0, 1, 2));
+}
+
+TEST_F(CombinedRanks, ThatRepeatARankCommitItOnce) {
+  Send({0, 1, 1});
+  for (const std::uint32_t rank : {0, 1, 2}) Send({rank});
+  EXPECT_THAT(committed_ranks, testing::UnorderedElementsAre(0, 1, 2));
 }
 
 }  // namespace

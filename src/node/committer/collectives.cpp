@@ -25,6 +25,12 @@ pb::CommitResponse TurnedAway(const Status& why) {
   return response;
 }
 
+pb::CommitResponse RankCameTwice() {
+  pb::CommitResponse response;
+  response.set_message("a rank's part was combined twice");
+  return response;
+}
+
 }  // namespace
 
 Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const Account& account,
@@ -36,6 +42,10 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
   if (std::ranges::max(ranks) >= share.ranks() || share.ranks() > kMaxTickets) {
     co_return Error(Code::kInvalidArgument, "a collective write has 1 to {} ranks", kMaxTickets);
   }
+  if (!part.prepared().empty() &&
+      std::ssize(std::set(ranks.begin() + 1, ranks.end())) < part.prepared_size()) {
+    co_return RankCameTwice();
+  }
   std::shared_ptr<Gathering>& listed = gatherings_[id];
   if (!listed) listed = std::make_shared<Gathering>(share.ranks(), account);
   const std::shared_ptr<Gathering> gathering = listed;
@@ -44,7 +54,13 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
     co_return Error(Code::kInvalidArgument,
                     "all ranks must give the same count of ranks, and the same credentials");
   }
+  const auto is_combined = [&](const pb::Change& own) {
+    const auto known = gathering->parts.find(own.share().rank());
+    return known != gathering->parts.end() && !known->second->prepared().empty();
+  };
   if (!gathering->complete()) {
+    // A combined part cannot be split. Once it is sent away, each of its ranks comes alone.
+    if (std::ranges::any_of(part.prepared(), is_combined)) co_return RankCameTwice();
     // A combined part has the cells of all its ranks, so a rank that came again alone is left out.
     for (const std::uint32_t rank : ranks) {
       const pb::Change*& known = gathering->parts[rank];
