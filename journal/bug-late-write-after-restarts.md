@@ -14,8 +14,7 @@ under a new id, and one that commits tickets asks again. The horizon itself move
 
 Fetching the notes from a peer was not built: after a restart of all nodes, no peer has them.
 
-**Left.** After an outage of the log that is longer than the window, the write horizon moves one `upkeep_period` after the log is back. A cluster
-whose level rises to 4 gets the rule at its next election.
+**Left.** A cluster whose level rises to 4 gets the rule at its next election.
 
 **Cost.** A write that is under way while the node that becomes committer restarts sends its cells again. A client of 0.3.0 cannot
 tell that it may, so at level 4 its plain write then ends with `OutcomeUnknown` if it has also lost a call.

@@ -93,11 +93,14 @@ bool LogState::LacksSecondMachine(const ShardEntry& shard) const {
 }
 
 bool LogState::HasExpired(const pb::Change& change) const {
-  if (Version{change.began()} < horizon) return true;
-  if (change.asked_at() != 0) return Version{change.asked_at()} < write_horizon;
+  return Version{change.began()} < horizon || WasAskedBefore(change, write_horizon);
+}
+
+bool WasAskedBefore(const pb::Change& change, Version position) {
+  if (change.asked_at() != 0) return Version{change.asked_at()} < position;
   // A client of 0.3.0 does not say when it asked to commit its tickets.
   const bool has_tickets = !change.prepared().empty() || !change.prepared_ids().empty();
-  return !has_tickets && Version{change.began()} < write_horizon;
+  return !has_tickets && Version{change.began()} < position;
 }
 
 Status LogState::CheckOpen() const {

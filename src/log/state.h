@@ -107,6 +107,9 @@ struct LogState {
   const std::string& AddressOf(NodeId node) const { return nodes.at(node).registration.address(); }
 };
 
+// Whether a write horizon at `position` bars the request to commit.
+bool WasAskedBefore(const pb::Change& change, Version position);
+
 pb::State Encode(const LogState& state);
 Result<LogState> Decode(const pb::State& state);
 

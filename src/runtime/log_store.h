@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/task.h"
@@ -15,6 +16,9 @@ struct LogSnapshot {
   std::uint64_t last_batch = 0;  // The last batch that it stands for. Zero if there is none.
   std::string state;
 };
+
+// How the message of a kUnavailable begins if the store takes no batch until it has more room.
+inline constexpr std::string_view kLogStoreIsFull = "etcd is full";
 
 // Batches are numbered from 1, and are at most 1.25 MiB. Every call ends within a few seconds.
 // A call that fails with kUnavailable, or is cancelled, may take effect at any later time.

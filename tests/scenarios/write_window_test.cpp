@@ -38,6 +38,26 @@ class DelayedCommit : public testing::Test {
         ->message.verdict();
   }
 
+  // Its sender never asks again.
+  void Send() {
+    scenario.Hold([](const Message& m) { return m.Calls<CommitMethod>(); });
+    const auto send = [](Runtime& runtime, std::string to, pb::Change sent) -> Task<Status> {
+      Caller caller(runtime, {});
+      co_return (co_await caller.Call<CommitMethod>(to, sent, kNever)).status();
+    };
+    User& user = scenario.AddUser("sender");
+    Scenario::Start(user, send(user.client->runtime(), scenario.Committer().address, change));
+    scenario.AwaitHeld();
+  }
+
+  void PauseAll() {
+    for (Machine& machine : scenario.cluster.machines) machine.process->Pause();
+  }
+
+  void ResumeAll() {
+    for (Machine& machine : scenario.cluster.machines) machine.process->Resume();
+  }
+
   Scenario scenario{Options()};
   pb::Change change;
 };
@@ -77,6 +97,49 @@ TEST_F(DelayedCommit, IsRefusedOnceTheLogIsBackFromALongOutage) {
   scenario.cluster.log.conditions.away = false;
   scenario.AwaitRecord([](const pb::Record& record) { return record.has_horizon(); });
   scenario.world.RunFor(3s);
+  EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_TOO_OLD);
+}
+
+TEST_F(DelayedCommit, IsRefusedByACommitterThatWakesWithItInItsSocket) {
+  Send();
+  PauseAll();
+  scenario.Release();
+  scenario.world.RunFor(2 * kWindow);
+  ResumeAll();
+  scenario.world.RunFor(3s);
+  EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_TOO_OLD);
+}
+
+TEST_F(DelayedCommit, IsNotSentToTheLogAgainAfterTheWindow) {
+  Send();
+  scenario.cluster.log.conditions.away = true;
+  scenario.Release();
+  scenario.world.RunFor(2 * kWindow);
+  scenario.cluster.log.conditions.away = false;
+  scenario.world.RunFor(10s);
+  EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_TOO_OLD);
+}
+
+TEST_F(DelayedCommit, ThatIsHeldInsideTheLogStoreCannotLandAfterARead) {
+  Machine& other = scenario.cluster.machines[(scenario.Committer().index + 1) % 3];
+  Send();
+  Service::Conditions& log = scenario.cluster.log.conditions;
+  log = {.away = true, .late_chance = 1, .lateness = {2 * kWindow + 3s, 2 * kWindow + 3s}};
+  scenario.Release();
+  scenario.world.RunFor(20ms);
+  PauseAll();
+  log = {};
+  scenario.world.RunFor(2 * kWindow);
+  other.process->Resume();
+  scenario.world.RunFor(1s);
+  pb::DescribeRequest request;
+  request.set_name("late");
+  Caller caller(scenario.world.runtime(), {});
+  EXPECT_EQ(scenario.world.Run(caller.Call<DescribeMethod>(other.address, request, kNever)).code(),
+            Code::kNotFound);
+  scenario.world.RunFor(3s);
+  ResumeAll();
+  scenario.world.RunFor(10s);
   EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_TOO_OLD);
 }
 

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/scope.h"
+#include "runtime/log_store.h"
 
 namespace upwell {
 namespace {
@@ -134,8 +135,9 @@ Task<Result<std::string>> EtcdClient::Call(std::string method, Bytes request) {
   if (tries.size() > 1) stretch_ = {2 * hedge_delay, Now() + kStretchLife};
   if (const std::string& message = outcome.status().message(); message.ends_with(kFullAlarm)) {
     const Status full = Error(Code::kUnavailable,
-                              "etcd is full, and stays so until an operator frees it: see \"A full "
-                              "etcd\" in docs/recovery.md");
+                              "{}, and stays so until an operator frees it: see \"A full "
+                              "etcd\" in docs/recovery.md",
+                              kLogStoreIsFull);
     // Callers retry without a word.
     if (Now() >= next_warning_) {
       spdlog::error("{}", full.message());

@@ -42,7 +42,9 @@ Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, Runti
       appender_(appender),
       backlog_(options.flush_time, log, counters),
       last_checkpoint_(Now()),
-      last_progress_(Now()) {}
+      last_progress_(Now()) {
+  appender_.ObeyWriteHorizon([this] { return DueWriteHorizon(); });
+}
 
 void Checkpointer::OnRecord(const AppliedRecord& applied) {
   // The changes before the log's snapshot are not replayed, and the archive may still lack them.
@@ -197,9 +199,26 @@ Duration Checkpointer::WriteWindow() {
   return options_.write_window + (Now() - holds_.begin()->first);
 }
 
+// Requests to commit that were made before this position may be a window old by now.
+Version Checkpointer::DueWriteHorizon() {
+  if (log_.state().level < Level::kRelease04) return {};
+  auto fresh = std::ranges::partition_point(
+      positions_, [&](const auto& was) { return Now() - was.first >= options_.write_window; });
+  if (fresh != positions_.begin()) {
+    last_passed_at_ = std::prev(fresh)->first;
+    due_write_horizon_ = std::max(due_write_horizon_, std::prev(fresh)->second);
+  }
+  // The log or this node stood still there, so the next position that was noted may be as old.
+  if (last_passed_at_ < Now() - options_.write_window - kStalledPeriods * options_.upkeep_period) {
+    if (fresh == positions_.end()) fresh = positions_.emplace(fresh, Now(), log_.state().version);
+    due_write_horizon_ = std::max(due_write_horizon_, Version{Raw(fresh->second) + 1});
+  }
+  return due_write_horizon_;
+}
+
 // The record is also the committer's sign of life, so it is logged even if nothing moves.
 Task<> Checkpointer::AdvanceHorizon() {
-  MonotonicTime last_passed_at = kNever;  // When the newest position behind the window was reached.
+  positions_.emplace_back(Now(), log_.state().version);
   for (;;) {
     co_await Sleep(options_.upkeep_period);
     const LogState& state = log_.state();
@@ -211,7 +230,7 @@ Task<> Checkpointer::AdvanceHorizon() {
                                      Raw(state.version) - Raw(positions_.front().second) >
                                          options_.limits.records_since_horizon)) {
       horizon = std::max(horizon, positions_.front().second);
-      last_passed_at = positions_.front().first;
+      last_passed_at_ = positions_.front().first;
       positions_.pop_front();
     }
     if (trim_point_ && !log_.IsCommitter() && horizon > trim_point_->version) trim_point_.reset();
@@ -219,18 +238,8 @@ Task<> Checkpointer::AdvanceHorizon() {
     pb::Record record;
     record.set_horizon(Raw(horizon));
     std::vector records{std::move(record)};
-    const auto fresh = std::ranges::partition_point(
-        positions_, [&](const auto& was) { return Now() - was.first >= options_.write_window; });
-    std::uint64_t write_horizon = 0;
-    if (fresh != positions_.begin()) {
-      last_passed_at = std::prev(fresh)->first;
-      write_horizon = Raw(std::prev(fresh)->second);
-    }
-    // The log or this node stood still there, so a request that began just after may be as old.
-    if (last_passed_at < Now() - options_.write_window - kStalledPeriods * options_.upkeep_period)
-      write_horizon = fresh != positions_.end() ? Raw(fresh->second) : Raw(state.version) + 1;
-    if (write_horizon > Raw(state.write_horizon) && state.level >= Level::kRelease04)
-      records.emplace_back().set_write_horizon(write_horizon);
+    if (const Version due = DueWriteHorizon(); due > state.write_horizon)
+      records.emplace_back().set_write_horizon(Raw(due));
     (void)co_await appender_.AppendAll(std::move(records));
   }
 }

@@ -58,6 +58,7 @@ class Checkpointer {
 
  private:
   Duration WriteWindow();
+  Version DueWriteHorizon();
   Task<> AdvanceHorizon();
   Task<> KeepRecoveryPoint();
   void CountChange(std::int64_t bytes);
@@ -91,6 +92,8 @@ class Checkpointer {
   bool overtook_ = false;  // A root has come for an earlier checkpoint than the newest.
   std::optional<MonotonicTime> dirty_since_;
   std::deque<std::pair<MonotonicTime, Version>> positions_;  // Where the log has lately been.
+  MonotonicTime last_passed_at_ = kNever;  // When the newest of those behind the window was noted.
+  Version due_write_horizon_{};
   std::map<MonotonicTime, MonotonicTime> holds_;  // From when parts are held, and until when.
   std::optional<LogState> trim_point_;            // A checkpoint that waits for the horizon.
   Unarchived trim_backlog_;                       // Its commits, if it is not recoverable.

@@ -108,6 +108,13 @@ Task<> Appender::Run() {
   }
 }
 
+// A change that the log itself would refuse may go there, and gets the better answer.
+bool Appender::IsLate(const pb::Record& record) const {
+  const pb::Change& change = record.change();
+  return record.has_change() && !change.give_up() && !log_.state().HasExpired(change) &&
+         WasAskedBefore(change, due_write_horizon_());
+}
+
 // The append succeeds only if this node has applied the whole log, so it knows every repeat.
 pb::Batch Appender::TakeBatch() {
   UPWELL_CHECK(in_flight_.empty(), "{} records would get another batch's verdicts",
@@ -151,6 +158,10 @@ pb::Batch Appender::TakeBatch() {
         entry.outcome.Set(Outcome{.status = of_tickets ? TicketWasGivenUp() : TicketWasUsed()});
         continue;
       }
+      if (IsLate(entry.record)) {
+        entry.outcome.Set(Error(Code::kOutdated, "the request has outlived the write window"));
+        continue;
+      }
       ids.push_back(id);
       if (std::ranges::any_of(ids, [&](WriteId one) { return taken.contains(one); })) break;
       taken.insert(ids.begin(), ids.end());
@@ -168,18 +179,20 @@ pb::Batch Appender::TakeBatch() {
 
 // An append whose reply was lost may land at any time. Trying until its number is filled leaves no
 // doubt. If the batch is too large for the store, an empty one fills the number, and this fails.
+// One also takes the place of a batch with a change that has outlived the write window.
 Task<Status> Appender::Write(pb::Batch batch) {
   const std::uint64_t number = log_.state().last_batch + 1;
   const MonotonicTime began = Now();
   std::string bytes = batch.SerializeAsString();
+  const auto is_late = [this](const pb::Record& record) { return IsLate(record); };
   Status fits;
   while (log_.state().last_batch < number) {
-    const Result<bool> stored = co_await log_store_.Append(number, bytes);
-    if (stored.code() == Code::kLimitExceeded) {
-      fits = stored.status();
+    if (!fits.ok() || std::ranges::any_of(batch.records(), is_late)) {
       batch.clear_records();
       bytes = batch.SerializeAsString();
     }
+    const Result<bool> stored = co_await log_store_.Append(number, bytes);
+    if (stored.code() == Code::kLimitExceeded) fits = stored.status();
     if (Now() > began + options_.failure_timeout) trouble_ = stored.status();
     if (stored.ok() && *stored) {
       replica_.Apply(number, Bytes::Copy(bytes));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "node/common/options.h"
@@ -26,6 +27,10 @@ class Appender {
   void OnRecord(const AppliedRecord& applied);
 
   Task<> Run();
+
+  // `due` gives the write horizon by the clock, which the log's lags after a pause or an outage. No
+  // change that it bars is sent to the log, or sent again.
+  void ObeyWriteHorizon(std::function<Version()> due) { due_write_horizon_ = std::move(due); }
 
   // Gives the record's outcome once this node has applied it; a change that was already decided
   // gets its first outcome, and a record that is not `CheckLoggable` is refused. Fails with
@@ -57,6 +62,7 @@ class Appender {
   };
 
   Future<Result<Outcome>> Enqueue(pb::Record record);
+  bool IsLate(const pb::Record& record) const;
   pb::Batch TakeBatch();
   Task<Status> Write(pb::Batch batch);
 
@@ -70,6 +76,7 @@ class Appender {
   Barriers& barriers_;
   std::deque<Entry> queue_;
   Signal queued_;
+  std::function<Version()> due_write_horizon_ = [] { return Version{}; };
   Status trouble_;
   std::uint64_t nonce_ = 0;                        // Of the batch in flight.
   std::deque<Future<Result<Outcome>>> in_flight_;  // One for each of its records.

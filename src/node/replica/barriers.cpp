@@ -10,6 +10,7 @@ constexpr Duration kBarrierRetryDelay = 20ms;
 // Bounds the barriers that etcd passes while the committer is silent. If that is from load,
 // more would overload etcd too, and then no committer could come back.
 constexpr Duration kDirectGapPerMember = 1ms;
+constexpr int kStillPeriods = 2;  // A committer logs a record in each upkeep period.
 
 Status OutOfTouch() { return {Code::kUnavailable, "this node cannot reach the log in etcd"}; }
 
@@ -83,6 +84,25 @@ Task<> Barriers::RenewLease() {
   }
 }
 
+void Barriers::NoteMovement() {
+  if (std::exchange(passed_batch_, log_.state().last_batch) == log_.state().last_batch) return;
+  moved_after_ = std::max(moved_after_, renewal_began_);
+  store_is_full_ = false;
+}
+
+// If the log has stood still for a write window, its next batch may be as old, and held up in etcd
+// or in a paused committer. It must not land after a reader has found its writes missing.
+Task<Status> Barriers::ShutOutOldBatch(MonotonicTime began) {
+  NoteMovement();
+  const Duration limit = std::max(options_.write_window, kStillPeriods * options_.upkeep_period);
+  if (began - moved_after_ < limit || store_is_full_ || !log_.InGoodStanding()) co_return Status();
+  const Status filled = co_await follower_.FillNextBatch();
+  if (filled.ok()) moved_after_ = std::max(moved_after_, began);
+  // Reads go on. It refuses the old batch too, which its appender gives up.
+  store_is_full_ = filled.message().starts_with(kLogStoreIsFull);
+  co_return store_is_full_ ? Status() : filled;
+}
+
 Task<Status> Barriers::PassOne(pb::FollowRequest::Wait wait) {
   const MonotonicTime began = Now();
   Status status(Code::kUnavailable, "");
@@ -100,8 +120,10 @@ Task<Status> Barriers::PassOne(pb::FollowRequest::Wait wait) {
     const std::int64_t askers = place.relays ? place.branches : std::ssize(log_.state().members);
     if (!Sabotaged("flood-etcd")) next_direct_ = Now() + kDirectGapPerMember * askers;
     status = co_await follower_.DirectBarrier();
+    if (status.ok()) status = co_await ShutOutOldBatch(began);
   }
   UPWELL_CO_TRY(status);
+  NoteMovement();
   if (LeaseLength() > Duration{}) lease_.Renew(began, LeaseLength());
   renewed_at_ = log_.state().version;
   renewal_began_ = std::max(renewal_began_, began);

@@ -49,6 +49,8 @@ class Barriers {
   Task<> Serve();
   Task<> RenewLease();
   Task<Status> PassOne(pb::FollowRequest::Wait wait);
+  void NoteMovement();
+  Task<Status> ShutOutOldBatch(MonotonicTime began);
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -58,6 +60,9 @@ class Barriers {
   Version renewed_at_{};
   MonotonicTime renewal_began_ = MonotonicTime::min();
   Signal renewed_;
+  std::uint64_t passed_batch_ = 0;     // The log's end at the last barrier.
+  MonotonicTime moved_after_ = Now();  // That batch was stored after this.
+  bool store_is_full_ = false;         // Since that batch.
   bool gave_up_lease_ = false;
   std::optional<MonotonicTime> last_barrier_;
   MonotonicTime shun_peers_until_ = MonotonicTime::min();

@@ -61,6 +61,14 @@ Task<Status> Follower::DirectBarrier() {
   co_return co_await ReadThrough(end);
 }
 
+Task<Status> Follower::FillNextBatch() {
+  pb::Batch empty;
+  empty.set_format(Raw(log_.state().level));
+  empty.set_previous_checksum(log_.state().last_checksum);
+  UPWELL_CO_TRY(co_await log_store_.Append(log_.state().last_batch + 1, empty.SerializeAsString()));
+  co_return co_await DirectBarrier();
+}
+
 Task<Status> Follower::Follow(pb::FollowRequest::Wait wait) {
   const Duration timeout = Timeout();
   const bool news = wait == pb::FollowRequest::WAIT_FOR_NEWS;

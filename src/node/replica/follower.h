@@ -33,6 +33,8 @@ class Follower {
   Task<Status> Follow(pb::FollowRequest::Wait wait);
   // A barrier straight from etcd, shared with nobody.
   Task<Status> DirectBarrier();
+  // Fills the log's next number with an empty batch, unless another lands first, and applies it.
+  Task<Status> FillNextBatch();
 
   // How often a member renews its lease. It also polls the committer at least that often.
   Duration RenewalPeriod() const;
