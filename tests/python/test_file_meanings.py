@@ -369,3 +369,28 @@ def test_an_append_that_cannot_read_the_dataset_says_why(load, monkeypatch):
     monkeypatch.setattr(upwell.Array, "__getitem__", __getitem__)
     with pytest.raises(upwell.DataLoss):
         load(packed("b.nc", [1], 0.5), append=True)
+
+
+def scaled_by(scales, dtype="i2", **encoding):
+    for day, scale in enumerate(scales):
+        with netCDF4.Dataset(f"{day}.nc", "w") as file:
+            file.createDimension("time", None), file.createDimension("x", 3)
+            file.createVariable("time", "i4", "time")[:] = [day]
+            cells = file.createVariable("v", dtype, ("time", "x"), **encoding)
+            cells[:] = [[1, 2, 5000]]
+            cells.scale_factor = scale
+    return [f"{day}.nc" for day in range(len(scales))]
+
+
+@pytest.mark.parametrize("marker", [None, 2])
+@pytest.mark.parametrize("scales", [np.int16([2, 10]), (np.float32(0.5), np.int16(10))])
+@pytest.mark.parametrize("how", ["load", "attach"])
+def test_each_file_is_unpacked_by_its_own_integer_scale(request, how, scales, marker):
+    joined = request.getfixturevalue(how)(scaled_by(scales, fill_value=marker))
+    counts = [1, np.nan if marker else 2, 5000]
+    np.testing.assert_array_equal(xr.load_dataset(joined).v, np.outer(scales, counts))
+
+
+def test_wide_counts_with_integer_scales_are_not_attached_unscaled(attach):
+    with pytest.raises(ValueError, match="import it instead"):
+        attach(scaled_by(np.int64([2, 10]), "i8"))

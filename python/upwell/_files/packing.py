@@ -67,6 +67,9 @@ class Mask:
 def unpacked(attrs: Mapping[str, Any], cells: NDArray[Any]) -> NDArray[Any]:
     """Physical values, with NaN for the missing ones, in the type that xarray gives them."""
     packing = {key: attrs[key] for key in PACKING if key in attrs}
+    if cells.itemsize < 8 and np.asarray(packing.get("scale_factor", 1.0)).dtype.kind in "iu":
+        # xarray would make integers, which wrap and cannot be missing.
+        packing["scale_factor"] = np.float64(_factors(attrs)[0])
     is_nan = cells.dtype.kind == "f" and all(str(value) == "nan" for value in packing.values())
     if not packing or (is_nan and not packing.keys() & set(SCALING)):
         return cells.astype(cells.dtype.newbyteorder("="), copy=False)
@@ -109,6 +112,8 @@ class Packing:
         if not all(t.kind in "iu" or t.char in "fd" for t in (own, target)):
             return False
         if own.kind == "u" and str(self._attrs.get("_Unsigned")).lower() == "false":
+            return False
+        if via.kind != "f" and self._attrs.keys() & FACTORS:
             return False
         if own.kind == "f" or target.kind != "f":
             return True
