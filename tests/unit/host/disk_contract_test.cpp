@@ -64,7 +64,8 @@ TYPED_TEST(DiskContract, RenamingReplacesAndListsAreSorted) {
   this->Do(disk.Open("b"));
   this->Do(disk.Open("a"));
   this->Do(disk.Rename("c", "a"));
-  EXPECT_THAT(this->Do(disk.List()), ElementsAre(FieldsAre("a", kSector), FieldsAre("b", 0)));
+  EXPECT_THAT(this->Do(disk.List()),
+              ElementsAre(FieldsAre("a", kSector, testing::_), FieldsAre("b", 0, testing::_)));
 }
 
 TYPED_TEST(DiskContract, ARemovedFileStaysUsable) {
