@@ -7,8 +7,16 @@ succeeded, and the published cells were fill.
 
 **Cause.** The commits that empty the step were guarded only by the group's first variable.
 
-**Fix.** Each is guarded by its own array too, and the label's by every variable.
+**Fix.** Each is guarded by its own array too, and the label's by every variable. That first fix left two holes, which a review found. A publish
+that came after the emptying showed a step with no time and no cells. And a variable that had joined after the restart was still erased, since
+publishing a step that it never withdrew moves no guard.
 
-**Left.** If the other client publishes after the old label was emptied, its cells stay, but the step has no time.
+So the commit that empties a label also marks that step as unlabelled in every array that the append will take. It is refused if one of them has
+published the step, and until an append or a resize takes the step, the log refuses to publish it.
 
-**Test.** `test_a_planned_restart_empties_nothing_that_is_published_meanwhile` in `tests/python/test_parts_and_labels.py`.
+**Rejected.** Emptying in the append's own commit cannot serve large steps, or ranks that write the same step. Letting `unpublish` clear the mark
+would let a second model publish the step with no time.
+
+**Cost.** After an append that failed halfway, or a ticket that was never committed, that step needs an append or a resize before it can be published.
+
+**Tests.** `test_a_planned_restart_empties_nothing_that_is_published_meanwhile` and the two after it in `tests/python/test_parts_and_labels.py`.

@@ -6,10 +6,10 @@
 
 **Cause.** Only tickets of xarray values were bound to their group's restarts.
 
-**Fix.** The log counts each array's `unpublish` edits. A ticket holds the count of every array that it writes or publishes, and is refused
-if one has moved. The count of restarts would not do, since it also moves when a withdrawn step is published again.
+**Fix.** The log keeps the first step and the version of each array's last four `unpublish` edits. A ticket is refused if one that came after it
+reaches a step that it writes or publishes. A mere count was tried first, and refused a write of old steps whenever the model restarted. The count of restarts would not do, since it also moves when a withdrawn step is published again.
 
-**Cost.** Preparing asks for each of its arrays once more, which was not timed. Any `unpublish` of an array outdates its tickets, even those for
-earlier steps. Ranks of a collective write are not bound so.
+**Cost.** Preparing asks for each of its arrays once more, which was not timed. A ticket that outlives four restarts may be refused for other steps.
+Ranks are not bound so: their commit is still under way when the restart comes, and one of them may be the one that calls `unpublish`.
 
-**Test.** `test_a_ticket_from_before_a_restart_is_refused` in `tests/python/test_parts_and_labels.py`.
+**Tests.** `test_a_ticket_from_before_a_restart_is_refused` and `test_a_restart_outdates_only_the_tickets_of_its_own_steps` in `tests/python/test_parts_and_labels.py`.

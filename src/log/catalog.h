@@ -39,7 +39,16 @@ struct StepMarks {
   RangeSet rewritten;         // Withdrawn, and written to since.
   std::int64_t restarts = 0;  // These two are as in `ArrayInfo`.
   bool late = false;
-  std::int64_t withdrawals = 0;  // How often it was told to unpublish.
+  // Their labels were emptied for an append that has yet to take them. None is published.
+  RangeSet unlabelled;
+  // The last few times that it was told to unpublish, by their first steps. Both ascend.
+  std::map<std::int64_t, Version> withdrawals;
+
+  // When a step before `stop` was last withdrawn, or later.
+  Version LastWithdrawal(std::int64_t stop) const {
+    const auto after = withdrawals.lower_bound(stop);
+    return after == withdrawals.begin() ? Version{} : std::prev(after)->second;
+  }
 };
 
 // Shared as a constant: an edit makes a new one.

@@ -48,6 +48,31 @@ Subtree Below(const Catalog& catalog, const std::string& name) {
   return tree;
 }
 
+Status MarkUnlabelled(ArrayEntry& array, const pb::Edit::Take& take) {
+  const std::int64_t stop = std::min(take.stop(), array.spec.shape[array.layout->order_dim]);
+  if (take.start() < 0) return Error(Code::kOutOfRange, "no array has a step {}", take.start());
+  if (take.start() >= stop) return {};
+  if (array.published.Touches({take.start(), stop})) {
+    return Error(Code::kShapeChanged, "'{}' has published the step since this append was planned",
+                 array.spec.name);
+  }
+  array.steps.unlabelled.Add(take.start(), stop);
+  return {};
+}
+
+// For the end of a commit, in which one part may publish the steps that a later one takes.
+Status CheckPublishedHaveLabels(const ArrayEntry& array) {
+  for (const Range& steps : array.steps.unlabelled.Ranges()) {
+    if (!array.published.Touches(steps)) continue;
+    return Error(
+        Code::kInvalidArgument,
+        "step {} of '{}' cannot be published, as a restart that is under way or has failed "
+        "has emptied it to give it another time; append it, or resize with its time",
+        steps.start, array.spec.name);
+  }
+  return {};
+}
+
 class Editor {
  public:
   Editor(const LogState& state, const pb::Change& change, const Rights& rights)
@@ -92,6 +117,7 @@ class Editor {
       if (!array) continue;
       UPWELL_TRY(CheckSharedDims(catalog_, array->spec, rights_));
       UPWELL_TRY(CheckHoldsSource(*array));
+      UPWELL_TRY(CheckPublishedHaveLabels(*array));
     }
     if (state_.level >= Level::kRelease04) MarkOwnSteps();
     if (state_.level >= Level::kRelease03 && !restores_) UPWELL_TRY(Expire());
@@ -166,6 +192,8 @@ class Editor {
         return Unpublish(edit.unpublish());
       case pb::Edit::kTake:
         return Modify(edit.take().array(), [&](ArrayEntry& array) {
+          if (change_.only_empties() && edit.take().start() < edit.take().stop())
+            return MarkUnlabelled(array, edit.take());
           if (edit.take().relabels()) EndName(array.spec.name);
           // Writes that were planned under the old labels must look again. The append that
           // empties a label beforehand is such a write.
@@ -677,8 +705,9 @@ Status CheckShape(Level level, const Catalog& catalog, const pb::Edit::ExpectSha
   const auto array = catalog.Find(ArrayId{expected.array()});
   if (!array) return NoSuchArray(ArrayId{expected.array()});
   const bool is_new_level = level >= Level::kRelease04;
-  if (is_new_level && expected.has_withdrawals()) {
-    if (expected.withdrawals() == array->steps.withdrawals) return {};
+  if (is_new_level && expected.has_last_withdrawal()) {
+    if (array->steps.LastWithdrawal(expected.steps_stop()) <= Version{expected.last_withdrawal()})
+      return {};
     return Error(Code::kInvalidArgument,
                  "'{}' has restarted since a part that writes or publishes it was made, so nothing "
                  "was committed; make the parts again",

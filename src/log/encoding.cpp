@@ -96,7 +96,11 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   EncodeRuns(entry.steps.rewritten, out->mutable_rewritten());
   out->set_restarts(entry.steps.restarts);
   out->set_late(entry.steps.late);
-  out->set_withdrawals(entry.steps.withdrawals);
+  EncodeRuns(entry.steps.unlabelled, out->mutable_unlabelled());
+  for (const auto& [from, version] : entry.steps.withdrawals) {
+    out->add_withdrawals(from);
+    out->add_withdrawals(static_cast<std::int64_t>(Raw(version)));
+  }
   out->set_first_grown(Raw(entry.first_grown));
   out->set_length_unleased(entry.length_unleased);
   if (entry.settled_steps) out->set_settled_steps(*entry.settled_steps);
@@ -185,6 +189,9 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
   const pb::Source& source = entry.source();
   if (source.axis() < 0 || source.axis() >= layout->rank)
     return Error(Code::kInvalidArgument, "array '{}' has a malformed source", spec.name);
+  std::map<std::int64_t, Version> withdrawals;
+  for (int i = 0; i + 1 < entry.withdrawals_size(); i += 2)
+    withdrawals[entry.withdrawals(i)] = static_cast<Version>(entry.withdrawals(i + 1));
   return ArrayEntry{
       .spec = std::move(spec),
       .layout = layout,
@@ -208,7 +215,8 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                 .rewritten = DecodeRuns(entry.rewritten()),
                 .restarts = entry.restarts(),
                 .late = entry.late(),
-                .withdrawals = entry.withdrawals()}};
+                .unlabelled = DecodeRuns(entry.unlabelled()),
+                .withdrawals = std::move(withdrawals)}};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

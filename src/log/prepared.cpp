@@ -126,6 +126,27 @@ Status CheckLabelsAgree(const std::vector<pb::Change>& parts, const pb::Change& 
   return {};
 }
 
+// Thousands of tickets need one condition on each array's withdrawals.
+void MergeWithdrawalConditions(std::vector<pb::Edit>& edits) {
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::int64_t> stops;
+  for (const pb::Edit& edit : edits) {
+    const pb::Edit::ExpectShape& expected = edit.expect_shape();
+    if (expected.steps_stop() == 0) continue;
+    std::int64_t& stop = stops[{expected.array(), expected.last_withdrawal()}];
+    stop = std::max(stop, expected.steps_stop());
+  }
+  // The labels stay, since ranks that one node has combined meet the others later.
+  std::erase_if(edits, [](const pb::Edit& edit) {
+    return edit.expect_shape().has_last_withdrawal() && edit.expect_shape().labels_stop() == 0;
+  });
+  for (const auto& [key, stop] : stops) {
+    pb::Edit::ExpectShape& expected = *edits.emplace_back().mutable_expect_shape();
+    expected.set_array(key.first);
+    expected.set_last_withdrawal(key.second);
+    expected.set_steps_stop(stop);
+  }
+}
+
 }  // namespace
 
 Status AddParts(std::vector<pb::Change> parts, pb::Change& change) {
@@ -133,6 +154,7 @@ Status AddParts(std::vector<pb::Change> parts, pb::Change& change) {
   std::vector<pb::Edit> edits = MergeEdits(parts);
   edits.insert(edits.end(), change.edits().begin(), change.edits().end());
   UPWELL_TRY(CheckAppendsAgree(edits));
+  MergeWithdrawalConditions(edits);
   for (pb::Change& part : parts) {
     part.clear_edits();
     if (IdOf(part) != WriteId{}) *change.add_prepared() = std::move(part);

@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t kMaxRunsOfWrites = 16;
 // Of a write that skips steps, only so many of the last are noted one by one.
 constexpr std::int64_t kMaxStridesNoted = 64;
+// A ticket that outlives so many restarts may be refused although none has touched its steps.
+constexpr std::size_t kMaxWithdrawals = 4;
 
 bool KeepsMarks(const LogState& state) { return state.level >= Level::kRelease04; }
 
@@ -29,6 +31,16 @@ std::int64_t StepCount(const ArrayEntry& array) {
 void NoteRestart(const LogState& state, ArrayEntry& array) {
   array.shape_version = state.version;
   if (KeepsMarks(state)) ++array.steps.restarts;
+}
+
+void NoteWithdrawal(StepMarks& marks, std::int64_t from, Version version) {
+  auto& withdrawals = marks.withdrawals;
+  withdrawals.erase(withdrawals.lower_bound(from), withdrawals.end());
+  withdrawals[from] = version;
+  if (withdrawals.size() <= kMaxWithdrawals) return;
+  const auto second = std::next(withdrawals.begin());
+  withdrawals.begin()->second = second->second;
+  withdrawals.erase(second);
 }
 
 // The steps are withdrawn no longer. Withdrawn ones before them stay so.
@@ -128,7 +140,8 @@ void Restate(LogState& state, const ArrayEntry& old, Change change) {
 void PublishWritten(const LogState& state, ArrayEntry& array, const pb::Edit::Steps& steps) {
   RangeSet written;
   written.Add(steps.start(), steps.stop());
-  for (const RangeSet& others : {array.steps.unwritten, array.dropped, StaleSteps(array)}) {
+  for (const RangeSet& others :
+       {array.steps.unwritten, array.steps.unlabelled, array.dropped, StaleSteps(array)}) {
     for (const auto& [start, stop] : others.runs()) written.Remove(start, stop);
   }
   for (const auto& [start, stop] : written.runs()) PublishSteps(state, array, start, stop);
@@ -161,7 +174,7 @@ void PublishSteps(const LogState& state, ArrayEntry& array, std::int64_t start, 
 }
 
 void WithdrawSteps(const LogState& state, ArrayEntry& array, std::int64_t from) {
-  if (KeepsMarks(state)) ++array.steps.withdrawals;
+  if (KeepsMarks(state)) NoteWithdrawal(array.steps, from, state.version);
   array.published.Remove(from, kMaxExtent);
   array.steps.rewritten.Remove(from, kMaxExtent);
   if (state.level < Level::kRelease03 || from >= array.withdrawn_from.value_or(StepCount(array)))
@@ -186,6 +199,7 @@ Status TakeSteps(const LogState& state, ArrayEntry& array, const pb::Edit::Take&
                  array.spec.name);
   }
   Reinstate(state, array, steps.start, steps.stop);
+  array.steps.unlabelled.Remove(steps.start, steps.stop);
   // Its readers must look at the labels again, though it may have withdrawn nothing itself.
   if (take.relabels() && IsVariableOfGroup(array)) NoteRestart(state, array);
   if (take.emptied()) array.steps.unwritten.Add(steps.start, steps.stop);

@@ -111,3 +111,56 @@ def test_a_planned_restart_empties_nothing_that_is_published_meanwhile(store, na
     with pytest.raises(ShapeChanged):
         run._session.writer().commit(draft.edits)
     assert (ice[0, 0], run["time"][0]) == (7, 6)
+
+
+def test_a_planned_restart_spares_a_late_variable_that_is_published_meanwhile(store, name):
+    run = new_run(store, name, [6])
+    run.unpublish(0)
+    ice = run.create_array("ice", (1, 4), "f4", dims=("time", "x"))
+    ice[0] = 7
+    draft = Draft(0)
+    grow(run._session, draft, run._contents(), "time", {"time": [3]})
+    ice.publish(0)
+    with pytest.raises((ShapeChanged, ValueError)):
+        run._session.writer().commit(draft.edits)
+    assert (ice[0, 0], run["sst"][0, 0], run["time"][0]) == (7, 6, 6)
+
+
+@pytest.mark.parametrize("goes_on", ["ticket", "append", "resize"])
+def test_a_step_that_a_restart_has_emptied_is_not_published_without_a_time(store, name, goes_on):
+    run = new_run(store, name, [0, 6])
+    run.unpublish(1)
+    run["sst"][1] = 7
+    with store.prepare() as part:
+        part.resize(run, time={"time": [3]})
+    for publisher in (run, run["sst"]):
+        with pytest.raises(ValueError, match="restart"):
+            publisher.publish(1)
+    assert run.latest() == 0
+    if goes_on == "append":
+        add(run, 3)
+    else:
+        store.commit([part.ticket]) if goes_on == "ticket" else run.resize(time={"time": [3]})
+        run["sst"][1] = 3
+        run.publish(1)
+    assert (run.latest(), run["time"][:].tolist(), run["sst"][1, 0]) == (1, [0, 3], 3)
+
+
+def test_a_restart_outdates_only_the_tickets_of_its_own_steps(store, name):
+    run = new_run(store, name, range(10))
+    for step in range(4, 10):
+        run.unpublish(step)
+    run.unpublish(3)
+    early, late = (stage(store, run, step, -1, publish=False) for step in (4, 5))
+    for step in range(5, 8):
+        run.unpublish(step)
+    with pytest.raises(ValueError, match="restart"):
+        store.commit([late, early])
+    for step in range(8, 10):
+        run.unpublish(step)
+    with pytest.raises(ValueError, match="restart"):
+        store.commit([late])
+    early = stage(store, run, 4, -1, publish=False)
+    run.unpublish(5)
+    store.commit([early])
+    assert run["sst"][4:6, 0].tolist() == [-1, 5]

@@ -30,23 +30,29 @@ void NoteLabels(std::span<const BoxWrite* const> writes, pb::Edit::ExpectShape& 
 
 Task<Status> AddPartConditions(Client& client, const Transaction& transaction, bool is_ticket,
                                pb::Change& change) {
-  std::map<ArrayId, std::vector<const BoxWrite*>> arrays;
+  struct Uses {
+    std::vector<const BoxWrite*> writes;
+    std::int64_t published_stop = 0;
+  };
+  std::map<ArrayId, Uses> arrays;
   for (const BoxWrite& write : transaction.writes) {
     const auto known = client.view().FindArray(ArrayId{write.array});
     const bool may_label = !known || IsNamedAfterFirstDim(known->facts()->entry.spec);
     if (!write.cells.empty() && (is_ticket || may_label))
-      arrays[ArrayId{write.array}].push_back(&write);
+      arrays[ArrayId{write.array}].writes.push_back(&write);
   }
   for (const Edit& edit : transaction.edits) {
     const auto* publish = std::get_if<edit::Publish>(&edit);
-    if (publish != nullptr && is_ticket) arrays.try_emplace(ArrayId{publish->array});
+    if (publish == nullptr || !is_ticket) continue;
+    std::int64_t& stop = arrays[ArrayId{publish->array}].published_stop;
+    stop = std::max(stop, publish->step + publish->count);
   }
   if (arrays.empty()) co_return Status();
   UPWELL_CO_LET(counts_withdrawals, co_await HasLevel(client, Level::kRelease04));
   if (!counts_withdrawals) co_return Status();
   std::vector<std::pair<ArrayId, pb::Edit::ExpectShape*>> conditions;
   conditions.reserve(arrays.size());
-  for (const auto& [id, writes] : arrays)
+  for (const auto& [id, uses] : arrays)
     conditions.emplace_back(id, change.add_edits()->mutable_expect_shape());
   co_return co_await ForEach(
       conditions.size(), kConditionsMadeAtOnce, [&](std::size_t i) -> Task<Status> {
@@ -54,10 +60,17 @@ Task<Status> AddPartConditions(Client& client, const Transaction& transaction, b
         pb::Edit::ExpectShape& out = *conditions[i].second;
         UPWELL_CO_LET(known, co_await RefreshArray(client, id));
         const auto facts = known->facts();
+        const Uses& uses = arrays.at(id);
         out.set_array(Raw(id));
-        out.set_withdrawals(facts->entry.steps.withdrawals);
-        if (IsNamedAfterFirstDim(facts->entry.spec) && !arrays.at(id).empty())
-          NoteLabels(arrays.at(id), out);
+        out.set_last_withdrawal(Raw(facts->entry.steps.LastWithdrawal(INT64_MAX)));
+        if (is_ticket) {
+          std::int64_t stop = uses.published_stop;
+          for (const BoxWrite* write : uses.writes)
+            stop = std::max(stop, write->box[facts->entry.layout->order_dim].stop);
+          out.set_steps_stop(stop);
+        }
+        if (IsNamedAfterFirstDim(facts->entry.spec) && !uses.writes.empty())
+          NoteLabels(uses.writes, out);
         co_return Status();
       });
 }

@@ -8,7 +8,7 @@
 namespace upwell {
 
 // Says which labels of coordinates the transaction rewrites, so that `AddParts` can compare them.
-// A ticket also gets the condition that none of its arrays restarts before it is committed.
+// A ticket also gets the condition that none of its steps is withdrawn before it is committed.
 Task<Status> AddPartConditions(Client& client, const Transaction& transaction, bool is_ticket,
                                pb::Change& change);
 
