@@ -146,3 +146,25 @@ def test_an_inner_group_with_its_own_steps_takes_no_labels_of_its_run(store, nam
     run["time"][0] = -1
     daily.unpublish(2)
     assert before.sst[0, 0] == 0
+
+
+@pytest.mark.parametrize(
+    ("stored", "added", "order"),
+    [
+        (("y", "x"), ("time", "y", "x"), "time"),
+        (("y", "x"), ("y", "x", "time"), "time"),
+        (("y", "x"), ("valid_time", "y", "x"), "valid_time"),
+        (("step", "x"), ("step", "lead_time", "x"), "step"),
+        (("member", "time"), ("time", "member"), "member"),
+        (("init_time", "x"), ("time", "init_time"), "init_time"),
+    ],
+)
+def test_an_added_variable_is_ordered_as_its_run_but_not_as_a_grid(
+    store, name, stored, added, order
+):
+    def ones(variable, dims):
+        return xr.Dataset({variable: (dims, np.ones([2] * len(dims)))})
+
+    upwell.to_upwell(ones("old", stored), store.url(name), order=stored[0])
+    upwell.to_upwell(ones("new", added), store.url(name), mode="a")
+    assert store[name]["new"].order == order

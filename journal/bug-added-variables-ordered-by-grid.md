@@ -1,0 +1,15 @@
+# Variables that were added to a stored grid were ordered by latitude
+
+**Found** before 0.4.0 by a tester, which was a model (`variables-added-to-a-grid-are-ordered-by-latitude`).
+
+**How it showed.** A land mask was stored first, and `sst(time, lat, lon)` added with `mode="a"`. Unwritten steps then counted as published,
+and `retain` freed nothing.
+
+**Cause.** A new variable took its group's ordering dimension, so that it joins a run whose steps are not called time. A mask has one too.
+
+**Fix.** It takes the group's unless that is no time, and the new variables bring a time that the stored ones lack, which is called `time`
+or comes first. So `(step, lead_time)` still joins a run along `step`.
+
+**Cost.** A variable `(step, time)` that joins a run which has only `step` needs `order="step"`.
+
+**Test.** `test_an_added_variable_is_ordered_as_its_run_but_not_as_a_grid` in `tests/python/test_open_datasets.py`.
