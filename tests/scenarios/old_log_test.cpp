@@ -261,6 +261,23 @@ TEST_F(OldLog, ANodeThatWasAwayGoesOnAloneIfTheOperatorTrustsTheLog) {
   EXPECT_GT(cluster_.log.last_batch(), end);
 }
 
+TEST_F(OldLog, IsNotFearedIfOneMachineStaysAwayAfterAllWereStoppedAtOnce) {
+  for (std::size_t round = 0; round < 4 * cluster_.machines.size(); ++round) {
+    for (Machine& machine : cluster_.machines) {
+      machine.dead = true;
+      machine.stop.Set(true);
+    }
+    scenario_.world.RunFor(30s);
+    const std::size_t away = round % cluster_.machines.size();
+    for (Machine& machine : cluster_.machines) machine.dead = machine.index == away;
+    cluster_.StartAll();
+    ASSERT_EQ(scenario_.Await(Edit()).message(), "") << "round " << round;
+    cluster_.machines[away].dead = false;
+    cluster_.StartAll();
+    scenario_.AwaitWhole();
+  }
+}
+
 TEST_F(OldLog, StopsNodesThatAreRunning) {
   cluster_.log.Restore(old_log_);
   scenario_.world.RunFor(5s);

@@ -251,8 +251,15 @@ Task<> Membership::HandOver() {
   records[1].set_gone(Raw(log_.self()));
   barriers_.GiveUpLease();
   co_await leases_.EndUnfounded();
+  // Nodes that stop together race for the log. The next start waits for one that stays a member.
+  const auto leave = [&]() -> Task<> {
+    for (;; co_await Sleep(timeout / 20)) {
+      co_await Log(records);
+      if (!log_.state().members.contains(log_.self())) co_return;
+    }
+  };
   Scope leaving;
-  leaving.Spawn(Log(std::move(records)));
+  leaving.Spawn(leave());
   co_await leaving.Join(Now() + 2 * timeout);
   co_await Sleep(timeout / 10);  // For the answers under way to leave.
 }
