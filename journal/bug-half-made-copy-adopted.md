@@ -15,8 +15,8 @@ Rejected: checking at every start. An original that has lost a pack would then s
 **Cost.** One pass over the index after a move, and once after the upgrade to 0.4.0. If objects are really lost then, write-back
 waits for the operator, and `status` names the object to create.
 
-A first version left the endpoint out, and adopted a copy with the same bucket and prefix elsewhere. Nodes that reach one bucket by different URLs now repeat
-the pass when the committer moves between them. Until a copy
+A first version left the endpoint out, and adopted a copy with the same bucket and prefix elsewhere. Adding it
+[broke nodes that reach one bucket by different URLs](bug-endpoint-per-machine.md). Until a copy
 is whole, reads of what it lacks fail with `DataLoss`.
 
 **Tests.** `MovedArchive.*`. The script did not expect `flush` to wait on such a copy, as it does while the archive is away, and stopped

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from buckets import Endpoint
 from harness import upwell as command
+from harness import wait_until
 
 import upwell
 
@@ -62,6 +63,32 @@ def s3_endpoint(objects):
             yield
         finally:
             endpoint.shutdown()
+
+
+def test_a_gateway_on_each_machine_is_not_taken_for_a_copy(make_cluster):
+    def places():
+        return [key for key in list(objects) if "/place/" in key and "probe" not in key]
+
+    with contextlib.ExitStack() as gateways:
+        gateways.enter_context(s3_endpoint(objects := {}))
+        cluster = make_cluster(nodes=3, shards=6, archive=Endpoint.location)
+        for name in ("node-2", "node-3"):
+            gateways.enter_context(s3_endpoint(objects))
+            cluster.kill(name)
+            cluster.up()
+        cells = np.random.default_rng(0).random((1, 256, 256))
+        cluster.connect().create_array("a", cells.shape, "float64", chunks=cells.shape)[:] = cells
+        other = cluster.connect().create_array("b", (1, 64), "int8", chunks=(1, 1))
+        cluster.run("flush")
+        cluster.run("evict", "--tier", "disk")
+        wait_until(lambda: len(places()) == 3)
+        del objects[max(list(objects), key=lambda key: len(objects.get(key, b"")))]
+        for value, name in enumerate(("node-1", "node-2", "node-3"), 1):
+            cluster.kill(name)
+            other[:] = value
+            cluster.run("flush")
+            cluster.up()
+        cluster.down()
 
 
 def test_a_half_made_copy_at_another_s3_endpoint_is_not_adopted(make_cluster):

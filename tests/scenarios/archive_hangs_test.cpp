@@ -38,6 +38,20 @@ struct ColdCluster : Scenario {
     };
     return world.Run(timed());
   }
+  // Into a new array, so that each is uploaded whole.
+  void WriteLargeChunks(std::int64_t count) {
+    constexpr std::int64_t kChunk = 128 * kKiB;
+    const ArraySpec spec{.name = fmt::format("bulk-{}", ++bulk_arrays),
+                         .shape = {1, count * kChunk},
+                         .dtype = "uint8",
+                         .chunks = {1, kChunk},
+                         .codec = "none"};
+    ASSERT_TRUE(world.Run(Commit(testbed.client, {.edits = {edit::CreateArray{spec}}})).ok());
+    const std::uint64_t id = Raw((*world.Run(OpenArray(testbed.client, spec.name)))->array_id());
+    const std::string cells(count * kChunk, 'x');
+    const BoxWrite box{id, {{0, 1}, {0, count * kChunk}}, std::as_bytes(std::span(cells))};
+    ASSERT_TRUE(world.Run(Commit(testbed.client, {.writes = {box}})).ok());
+  }
   // All packs, and with `pages` one of each shard's two objects of index pages.
   std::set<std::string> Packs(bool pages = false) const {
     std::set<std::string> names;
@@ -59,8 +73,10 @@ struct ColdCluster : Scenario {
   }
 
   SimArchive& archive = cluster.archive;
+  int bulk_arrays = 0;
   User& user = AddUser("user");
   const Box second_step{{1, 2}, {0, 10}, {0, 16}};
+  const Box one_cell{{0, 1}, {0, 1}, {0, 1}};
 };
 
 TEST(HungObject, HoldsUpOnlyTheReadsThatNeedIt) {
@@ -93,6 +109,50 @@ TEST(HungObject, DoesNotStopWriteBack) {
   cold.archive.hung.clear();
   EXPECT_EQ(cold.Finish(), "");
 }
+
+// The latency in seconds, and whether only reads of data have it.
+class SlowArchive : public testing::TestWithParam<std::tuple<int, bool>> {
+ protected:
+  SlowArchive() {
+    cold.archive.identity = 1;
+    cold.world.RunFor(10s);
+    for (Machine& machine : cold.cluster.machines) cold.cluster.Kill(machine, 1s);
+    if (std::get<bool>(GetParam())) {
+      cold.archive.data_latency = latency;
+    } else {
+      cold.archive.conditions.latency = {latency / 4, 3 * latency / 4};  // Each way.
+    }
+    cold.world.RunFor(30s);
+  }
+
+  const Duration latency = 1s * std::get<int>(GetParam());
+  ColdCluster cold{3};
+};
+
+// If only data is slow, the first reads cannot be told from hung ones.
+TEST_P(SlowArchive, IsReadAndNotTakenForHungObjects) {
+  User& patient = cold.AddUser("patient", {.timeout = 10 * latency});
+  if (std::get<bool>(GetParam()))
+    EXPECT_EQ(cold.Await(cold.Read(patient, cold.whole_step)).message(), "");
+  ASSERT_TRUE(cold.Await(cold.Write(cold.user, cold.second_step)).ok());
+  const Future<Status> read = cold.Read(patient, cold.whole_step);
+  while (!read.ready()) {
+    const ClusterStatus status = *cold.world.Run(GetStatus(cold.testbed.client));
+    for (const NodeStatus& node : status.nodes)
+      ASSERT_THAT(node.problems, testing::Each(testing::Not(testing::HasSubstr("others do"))));
+    cold.world.RunFor(200ms);
+  }
+  EXPECT_EQ(read.value().message(), "");
+}
+
+TEST_P(SlowArchive, TakesPatches) {
+  for (std::int64_t row = 0; row < 10; row += 2)
+    ASSERT_TRUE(cold.Await(cold.Write(cold.user, {{0, 1}, {row, row + 1}, {0, 16}})).ok());
+  EXPECT_TRUE(cold.FlushesWithin(60 * latency));
+}
+
+INSTANTIATE_TEST_SUITE_P(Latencies, SlowArchive,
+                         testing::Combine(testing::Values(3, 5, 8, 12), testing::Bool()));
 
 struct Outage {
   const char* name;
@@ -154,6 +214,18 @@ TEST(ArchiveOfAllNodes, ThatIsSlowGetsItsFlushAndMovesNothing) {
   EXPECT_EQ(cold.Await(wrote).message(), "");
   ASSERT_TRUE(cold.Await(cold.Write(cold.user, cold.second_step)).ok());
   EXPECT_TRUE(cold.FlushesWithin(5min));
+}
+
+TEST(ArchiveOfAllNodes, ThatRefusesLargeUploadsMovesNothing) {
+  ColdCluster cold(4);
+  cold.cluster.on_durable = {};
+  for (const Machine& machine : cold.cluster.machines)
+    cold.archive.failing_uploads[machine.host] = 100'000;
+  cold.WriteLargeChunks(1);
+  EXPECT_FALSE(cold.FlushesWithin(1s));
+  EXPECT_FALSE(cold.LogsWithin(3min, Moves));
+  cold.archive.failing_uploads.clear();
+  EXPECT_TRUE(cold.FlushesWithin(10s));
 }
 
 TEST(ArchiveOfAllNodes, ThatHangsOrIsAwayMovesNothing) {

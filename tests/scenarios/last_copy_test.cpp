@@ -299,6 +299,50 @@ TEST_F(MovedArchive, IsAdoptedOnceItIsWhole) {
   ExpectWholeInTheArchive();
 }
 
+TEST_F(MovedArchive, IsAdoptedOnTheOperatorsWord) {
+  auto half = archive_.objects;
+  half.erase(FirstImage().object);
+  RestartOn(half, 2);
+  EXPECT_FALSE(FlushesSoon());
+  archive_.objects["place/accept-0000000000000002"];
+  EXPECT_TRUE(FlushesSoon());
+}
+
+TEST_F(MovedArchive, IsAdoptedHoweverLongOneShardsCheckTakes) {
+  archive_.data_latency = 20s;
+  RestartOn(archive_.objects, 2);
+  const auto is_pulse = [](const pb::Record& record) { return record.pulse().position() != 0; };
+  EXPECT_TRUE(scenario_.LogsWithin(10min, is_pulse));
+}
+
+TEST_F(MovedArchive, IsNotSuspectedOfAnotherGatewayToAnOriginalThatHasLostAPack) {
+  archive_.has_gateways = true;
+  RestartOn(archive_.objects, 1);
+  ASSERT_TRUE(FlushesSoon());
+  world_.RunFor(30s);
+  archive_.objects.erase(FirstImage().object);
+  for (int i = 0; i < 4; ++i) {
+    scenario_.cluster.Kill(scenario_.Committer(), 20s);
+    world_.RunFor(40s);
+    ASSERT_TRUE(FlushesSoon()) << i;
+  }
+  RestartOn(archive_.objects, 1);
+  EXPECT_TRUE(FlushesSoon());
+}
+
+TEST_F(MovedArchive, IsSuspectedWhenItIsCopiedBackBehindItsGateways) {
+  archive_.has_gateways = true;
+  for (const std::uint64_t identity : {1, 2}) {
+    RestartOn(archive_.objects, identity);
+    ASSERT_TRUE(FlushesSoon());
+    world_.RunFor(30s);
+  }
+  auto half = archive_.objects;
+  half.erase(FirstImage().object);
+  RestartOn(half, 1);
+  EXPECT_FALSE(FlushesSoon());
+}
+
 TEST_F(MovedArchive, IsNotSuspectedOfAnOriginalThatHasLostAPack) {
   auto damaged = archive_.objects;
   damaged.erase(FirstImage().object);

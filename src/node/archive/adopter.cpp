@@ -11,33 +11,59 @@ namespace {
 constexpr std::string_view kPlaceFolder = "place/";
 constexpr std::size_t kShardsCheckedAtOnce = 8;
 
+std::string PlaceName(std::uint64_t identity) {
+  return fmt::format("{}{:016x}", kPlaceFolder, identity);
+}
+
 }  // namespace
 
 Task<Status> Adopter::Adopt(std::uint64_t identity) {
   if (identity == 0 || identity == adopted_) co_return Status();
-  const std::string name = fmt::format("{}{:016x}", kPlaceFolder, identity);
-  const Status marked = (co_await archive_.Get(name, 0, 1)).status();
-  if (marked.code() != Code::kNotFound) UPWELL_CO_TRY(marked);
-  // `upwell recover` has checked the archive of a new life, or was told not to.
-  const bool recovered = log_.state().pulse == FirstVersionOfEra(log_.state().found.era());
-  if (!marked.ok() && !recovered) {
-    UPWELL_CO_LET(missing, co_await FindMissing());
-    if (!missing.empty()) {
-      co_return Error(Code::kUnavailable,
-                      "it seems to be a copy that is not whole: {}. Finish the copy, or bring the "
-                      "original back. If there is no better one, create the empty object {}",
-                      missing, name);
+  if (adopting_.size() == 0) adopting_.Spawn(Into(TryToAdopt(identity), refusal_));
+  co_await adopting_.Join();
+  if (identity == adopted_) co_return Status();
+  co_return refusal_.ok() ? Status(Code::kUnavailable, "it has just moved") : refusal_;
+}
+
+Task<Status> Adopter::TryToAdopt(std::uint64_t identity) {
+  UPWELL_CO_LET(known, co_await Knows(identity));
+  if (!known) {
+    const std::string consent = fmt::format("{}accept-{:016x}", kPlaceFolder, identity);
+    UPWELL_CO_LET(accepted, co_await Has(consent));
+    // `upwell recover` has checked the archive of a new life, or was told not to.
+    if (!accepted && log_.state().pulse != FirstVersionOfEra(log_.state().found.era())) {
+      UPWELL_CO_LET(missing, co_await FindMissing());
+      if (!missing.empty()) {
+        co_return Error(
+            Code::kUnavailable,
+            "it seems to be a copy that is not whole: {}. Finish the copy, or bring the "
+            "original back. If there is no better one, create the empty object {}",
+            missing, consent);
+      }
     }
-  }
-  if (!marked.ok()) UPWELL_CO_TRY(co_await archive_.Put(name, {}));
-  // Or a copy that is made back to an earlier place would pass for the original.
-  UPWELL_CO_LET(places, co_await archive_.List(std::string(kPlaceFolder)));
-  for (const ObjectEntry& place : places) {
-    if (place.name != name && place.name.size() == name.size() && place.size_bytes == 0)
-      std::ignore = co_await archive_.Remove(place.name);
+    // Or a copy that is made back to an earlier place would pass for the original.
+    UPWELL_CO_LET(places, co_await archive_.List(std::string(kPlaceFolder)));
+    for (const ObjectEntry& place : places) {
+      const std::size_t length = place.name.size();
+      if (place.name != consent && place.size_bytes == 0 &&
+          (length == consent.size() || length == PlaceName(identity).size())) {
+        std::ignore = co_await archive_.Remove(place.name);
+      }
+    }
+    UPWELL_CO_TRY(co_await Note(identity));
   }
   adopted_ = identity;
   co_return Status();
+}
+
+Task<Result<bool>> Adopter::Knows(std::uint64_t identity) { return Has(PlaceName(identity)); }
+
+Task<Status> Adopter::Note(std::uint64_t identity) { return archive_.Put(PlaceName(identity), {}); }
+
+Task<Result<bool>> Adopter::Has(std::string name) {
+  const Status found = (co_await archive_.Get(std::move(name), 0, 1)).status();
+  if (!found.ok() && found.code() != Code::kNotFound) co_return found;
+  co_return found.ok();
 }
 
 Task<Result<std::string>> Adopter::FindMissing() {

@@ -18,6 +18,7 @@ constexpr Duration kLateAfter = 2s;
 constexpr std::size_t kLooksAtOnce = 64;
 constexpr Duration kQuickestLasts = 10s;
 constexpr Duration kLeastRise = 100ms;
+constexpr int kPulsesOfOnePlace = 3;
 // Less than `recover` watches a silent archive before it fences a life.
 constexpr Duration kInspectionLasts = 3 * kPulsePeriod + 500ms;
 
@@ -114,6 +115,21 @@ Task<Result<Version>> GuardedArchive::PutPulse(Version position) {
       AnchorName(found, sight.pulse), PulseName(found.cluster_id(), {position, found.life()}));
   if (!copied.ok()) co_return copied.code() == Code::kNotFound ? Away(copied) : copied;
   co_return sight.pulse;
+}
+
+// Each pulse is looked for the moment that it is logged, so a copy has had no time to get it.
+Task<Status> GuardedArchive::NotePlace(std::uint64_t identity) {
+  for (int seen = 1;; ++seen) {
+    for (const Version pulse = log_.state().pulse; log_.state().pulse == pulse;)
+      co_await log_.NextBatch();
+    if (seen == 1) {
+      UPWELL_CO_LET(known, co_await adopter_.Knows(identity));
+      if (known) co_return Status();
+      continue;
+    }
+    UPWELL_CO_TRY(co_await Check());
+    if (seen > kPulsesOfOnePlace) co_return co_await adopter_.Note(identity);
+  }
 }
 
 Task<Result<Bytes>> GuardedArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {

@@ -56,6 +56,11 @@ class GuardedArchive final : public ScheduledArchive {
   // `Adopter`.
   Task<Result<Version>> PutPulse(Version position);
 
+  // Waits for new pulses. If they arrive where this node looks, its endpoint or mount is one more
+  // way to the same place, which `PutPulse` then does not take for a copy.
+  Task<Status> NotePlace(std::uint64_t identity);
+  Task<Result<std::uint64_t>> Identify() override { return store_.Identify(); }
+
   // Whether the real archive is there now. Fails with kPermissionDenied if it is another cluster's
   // or another life's, and with kNotFound if there is no marker.
   Task<Result<Markers>> Survey();
@@ -120,7 +125,6 @@ class GuardedArchive final : public ScheduledArchive {
   bool billed_ = false;
   MonotonicTime inspected_at_ = MonotonicTime::min();
   Prober prober_;
-  Adopter adopter_;
   Duration round_trip_{};
   std::optional<MonotonicTime> round_trip_at_;
   std::optional<Pinned> just_seen_;
@@ -134,6 +138,7 @@ class GuardedArchive final : public ScheduledArchive {
   Scope looking_;
   HungReads hung_reads_{store_,
                         [this]() -> Task<Status> { co_return (co_await Enter()).status(); }};
+  Adopter adopter_;  // Last, since its check uses all of the above.
 };
 
 }  // namespace upwell

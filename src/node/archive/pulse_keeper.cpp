@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kLookPeriod = 30s;
 constexpr Duration kPatience = 30s;
+// A pulse takes up to four requests, and one that is asked for may have to wait for another.
+constexpr int kRoundTripsOfPatience = 16;
+constexpr Duration kNotingPatience = 10 * kPatience;
 // Pulses that are asked for come no closer than this, and each serves all who have asked.
 constexpr Duration kLeastGap = 50ms;
 constexpr Duration kLeastBilledGap = 500ms;
@@ -24,7 +27,7 @@ Task<> PulseKeeper::Run() {
   for (;;) {
     const bool committer = log_.IsCommitter();
     const MonotonicTime began = Now();
-    trouble_ = (co_await Within(began + kPatience, committer ? Beat() : archive_.Check()))
+    trouble_ = (co_await Within(began + Patience(), committer ? Beat() : Watch()))
                    .value_or(Status(Code::kUnavailable, "it does not answer"));
     if (!committer) removal_trouble_ = {};
     // Until the first pulse, the committer may not have marked the archive yet.
@@ -38,6 +41,25 @@ Task<> PulseKeeper::Run() {
     }
     co_await SleepUntil(began + (archive_.is_billed() ? kLeastBilledGap : kLeastGap));
   }
+}
+
+// A new committer that has had to check the archive has removed all notes but its own.
+Task<Status> PulseKeeper::Watch() {
+  UPWELL_CO_TRY(co_await archive_.Check());
+  if (noted_under_ == log_.state().committer || noting_.size() > 0) co_return Status();
+  const Result<std::uint64_t> identity = co_await archive_.Identify();
+  if (identity.ok() && *identity != 0) noting_.Spawn(NotePlace(*identity));
+  co_return Status();
+}
+
+Task<> PulseKeeper::NotePlace(std::uint64_t identity) {
+  const MemberId committer = log_.state().committer;
+  const auto noted = co_await Within(Now() + kNotingPatience, archive_.NotePlace(identity));
+  if (noted && noted->ok()) noted_under_ = committer;
+}
+
+Duration PulseKeeper::Patience() const {
+  return std::max(kPatience, kRoundTripsOfPatience * archive_.round_trip());
 }
 
 bool PulseKeeper::Wanted() const {
@@ -62,7 +84,7 @@ Task<Result<bool>> PulseKeeper::TryToConfirm(std::vector<std::string> names) {
     request.mutable_pulse();
     UPWELL_CO_TRY(co_await appender_.Propose({request}));
     const Version wanted = log_.state().pulse_wanted;
-    for (const MonotonicTime end = Now() + kPatience; log_.state().pulse < wanted;) {
+    for (const MonotonicTime end = Now() + Patience(); log_.state().pulse < wanted;) {
       if (!co_await log_.NextBatch(end))
         co_return Error(Code::kUnavailable, "the committer stores no pulse in the archive");
     }

@@ -27,6 +27,9 @@ class PulseKeeper {
  private:
   Task<Result<bool>> TryToConfirm(std::vector<std::string> names);
   Task<Status> Beat();
+  Task<Status> Watch();
+  Task<> NotePlace(std::uint64_t identity);
+  Duration Patience() const;
   bool Wanted() const;
   Task<Status> RemoveOldPulses(std::vector<Pulse> old);
 
@@ -37,7 +40,9 @@ class PulseKeeper {
   MonotonicTime surveyed_at_ = MonotonicTime::min();
   Status trouble_;
   Status removal_trouble_;
+  std::optional<MemberId> noted_under_;  // The committer when this node last noted its place.
   Scope removing_;
+  Scope noting_;
 };
 
 }  // namespace upwell

@@ -37,6 +37,12 @@ std::optional<std::int64_t> SimArchive::Room() const {
 Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
   UPWELL_CHECK(name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789./-") == name.npos, "{}",
                name);
+  const auto fails = [&] {
+    const auto least = failing_uploads.find(Process::Current().host());
+    return least != failing_uploads.end() && TotalSize(parts) >= least->second;
+  };
+  while (uploads_hang && fails()) co_await Sleep(100ms);
+  if (fails()) co_return Error(Code::kIoError, "the simulated gateway refuses {}", name);
   if (put_rate_bytes_per_s > 0) {
     puts_booked_until_ =
         std::max(puts_booked_until_, now()) +
@@ -59,7 +65,8 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     }
     for (const auto& [key, content] : contents) {
       const std::uint64_t checksum = Checksum(content);
-      UPWELL_CHECK(is_backup || checksums_.try_emplace(key, checksum).first->second == checksum,
+      UPWELL_CHECK(is_backup || name.find(kProbeMark) != name.npos ||
+                       checksums_.try_emplace(key, checksum).first->second == checksum,
                    "{} was given two contents", name);
     }
     (Strays(name) ? *stand_in : shown())[name] = object.text();
@@ -72,6 +79,8 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
 
 Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {
   while (hung.contains(name)) co_await Sleep(100ms);
+  if (data_latency > 0s && objects.contains(name) && !objects[name].empty())
+    co_await Sleep(data_latency);
   if (dice().Chance(stall_chance)) co_await Sleep(dice().Between(kStall));
   co_return co_await Call([this, name, offset, size]() -> Result<Bytes> {
     const auto& place = shown();

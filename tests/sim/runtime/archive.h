@@ -21,7 +21,9 @@ class SimArchive final : public Archive, public Service {
   Task<Result<Pinned>> Pin() override {
     co_return Pinned{.archive = (co_await Archive::Pin())->archive, .billed = billed};
   }
-  Task<Result<std::uint64_t>> Identify() override { co_return identity; }
+  Task<Result<std::uint64_t>> Identify() override {
+    co_return has_gateways ? Checksum(Process::Current().host(), identity) : identity;
+  }
   Task<std::optional<std::int64_t>> FreeBytes() override { co_return Room(); }
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
@@ -49,6 +51,11 @@ class SimArchive final : public Archive, public Service {
   std::set<std::string> hung;        // Reads of these objects wait while they are listed here.
   std::set<std::string> hung_hosts;  // So do all calls from these hosts.
   std::uint64_t identity = 0;
+  bool has_gateways = false;  // Each host then knows it by another identity.
+  // Puts from such a host fail if they have at least that many bytes, or hang if `uploads_hang`.
+  std::map<std::string, std::size_t> failing_uploads;
+  bool uploads_hang = false;
+  Duration data_latency{};      // What a read takes longer, unless its object is empty.
   bool refuses_probes = false;  // As a bucket does that takes no writes.
   bool keeps_probes = false;    // As one does that refuses deletes.
   bool billed = false;
