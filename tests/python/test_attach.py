@@ -502,6 +502,30 @@ def test_times_that_only_some_variables_have_withdrawn_are_not_free(attach, tmp_
         attach(tmp_path / "again.nc", append=True)
 
 
+@pytest.mark.parametrize(
+    ("restart", "hours", "fits"), [(4, [24, 30], True), (3, [18], False), (3, [18, 24, 30], True)]
+)
+def test_a_file_that_the_restart_wrote_again_spoils_no_other_steps(
+    store, attach, restart, hours, fits, tmp_path
+):
+    first = at_hours(tmp_path / "first.nc", range(0, 6 * restart, 6), 0, 3)
+    last = at_hours(tmp_path / "last.nc", range(6 * restart, 36, 6), 0, 3)
+    run = attach([first, last])
+    assert run["a"].chunks[0] == 3
+    run.unpublish(restart)
+    at_hours(last, hours, 100, 3)
+    if fits:
+        attach(last, append=True)
+        for settle in (lambda: None, store.flush):
+            settle()
+            store.evict("disk")
+            assert run["a"][:, 0].tolist() == [*range(0, 6 * restart, 6), *np.add(hours, 100)]
+    else:
+        with pytest.raises(ValueError, match=r"last.nc.*--replace"):
+            attach(last, append=True)
+        assert run.latest() == restart - 1
+
+
 def test_what_a_store_has_gained_never_takes_withdrawn_steps(attach, tmp_path):
     data = xr.Dataset({"a": (("time", "x"), np.ones((4, 2)))})
     data.to_zarr(path := tmp_path / "in.zarr", encoding={"a": {"chunks": (1, 2)}})

@@ -1,13 +1,16 @@
 """Adds files to an attached dataset. Their steps stay where they are."""
 
+import itertools
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
+from upwell import _native
 from upwell._commit import Draft, Promised
 from upwell._files import appending, following, in_place, overwrites
 from upwell._files.labels import label_variables
 from upwell._files.recoding import Share
+from upwell._files.remote import attached_files
 from upwell._files.source import Source
 from upwell._schema import Variable
 
@@ -79,6 +82,24 @@ class AppendInPlace(appending.Append):
             raise in_place.refusal(files[0].file, path, obstacle)
         return super()._steps(files, joined, path, dim)
 
+    def _check_not_written_again(
+        self, info: _native.ArrayInfo, share: Share, taken: range, axis: int
+    ) -> None:
+        """The copies could not be read if their chunk still needed a file that has changed."""
+        length, steps = info.spec.shape[axis], info.spec.chunks[axis]
+        before = range(taken.start - taken.start % steps, taken.start)
+        after = range(taken.stop, min(taken.stop + -taken.stop % steps, length))
+        given = {part.stored.path for part in share.cells.parts if part.stored}
+        files = attached_files(self.session, info) if taken.start < length else []
+        for (path, start), (_, stop) in itertools.pairwise([*files, ("", length)]):
+            if path in given and any(
+                max(start, r.start) < min(stop, r.stop) for r in (before, after)
+            ):
+                raise ValueError(
+                    f"{path} is attached already, and other steps of {info.spec.name!r} need it as "
+                    "it was; if it was written again, attach all the files with --replace"
+                )
+
     def _prepared(self, path: str, steps: _Steps) -> tuple[Any, ...]:
         """The array, its edit, and a write. Attached steps begin with a new chunk, so those that
         take withdrawn steps, or complete the last chunk, are copied."""
@@ -91,6 +112,7 @@ class AppendInPlace(appending.Append):
                 f"the steps that a store has gained keep their indices, but would take withdrawn "
                 f"steps of {self.name!r}; publish those again, or use --replace"
             )
+        self._check_not_written_again(info, share, range(start, start + shape[axis]), axis)
         parts = in_place.native_parts(
             share.variable, share.cells, start, length=info.spec.shape[axis]
         )

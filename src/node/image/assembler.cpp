@@ -28,6 +28,18 @@ std::size_t PiecesThatFit(const ChunkKey& chunk, std::span<const DirtyPiece> pie
   return count;
 }
 
+// A file that has changed does no harm if the pieces hide its cells. A base that lacks those is
+// good only for this recipe, so no tier keeps it.
+Task<Result<TierManager::Loaded>> LoadSource(SourceTier& sources, const Recipe& recipe) {
+  auto loaded = co_await sources.Load(recipe.attached(), recipe.chunk());
+  if (loaded.code() != Code::kDataLoss || recipe.pieces().empty()) co_return loaded;
+  std::vector<Box> hidden;
+  for (const DirtyPiece& piece : recipe.pieces()) hidden.push_back(piece.BoxIn(recipe.chunk()));
+  UPWELL_CO_LET(
+      cells, co_await sources.reader().Load(recipe.attached(), recipe.chunk(), std::move(hidden)));
+  co_return TierManager::Loaded{{std::move(cells)}, Tier::kArchive};
+}
+
 }  // namespace
 
 Assembler::Assembler(Runtime& runtime, TierManager& tiers, SourceTier& sources, PieceStore& pieces,
@@ -52,10 +64,9 @@ Task<Result<Assembler::Built>> Assembler::Build(const Recipe& recipe) {
     const auto base = co_await FindBase(recipe);
     watch.Cancel();
     UPWELL_CO_TRY(base);
-    UPWELL_CO_LET(
-        loaded,
-        co_await (base->in_source ? sources_.Load(recipe.attached(), recipe.chunk())
-                                  : tiers_.Load(recipe.layout(), recipe.chunk(), base->where)));
+    UPWELL_CO_LET(loaded, co_await (base->in_source ? LoadSource(sources_, recipe)
+                                                    : tiers_.Load(recipe.layout(), recipe.chunk(),
+                                                                  base->where)));
     built = {{std::move(loaded.image), slow ? Tier::kArchive : loaded.from}, base->newest_until};
     loaded_bytes_ += std::ssize(built.loaded.image.cells);
   }

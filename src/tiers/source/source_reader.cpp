@@ -100,6 +100,15 @@ Bytes ToArrayCells(const pb::SourcePart& part, const std::string& dtype, const B
   return ConvertCells(cells, encoding, dtype);
 }
 
+// Requires that `dense` has no strides.
+bool Hides(const Box& box, const Box& dense) {
+  for (int dim = 0; dim < box.rank(); ++dim) {
+    if (Clip(box[dim], dense[dim].start, dense[dim].stop).count() != dense[dim].count())
+      return false;
+  }
+  return true;
+}
+
 Bytes Repeated(std::string_view cell, std::int64_t count) {
   Bytes cells = Bytes::Allocate(count * cell.size());
   FillCells(Writable(cells), cell);
@@ -165,12 +174,20 @@ std::vector<SourceReader::Cut> SourceReader::CutsOf(const AttachedArray& array,
   return cuts;
 }
 
-Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk) {
+Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk,
+                                       std::vector<Box> hidden) {
   const auto layout = array.layout;
   const int axis = array.source->axis();
   const Box whole = layout->BoxOf(chunk);
   UPWELL_CO_LET(parts, co_await manifests_.Find(array, whole[axis]));
-  const std::vector<Cut> cuts = CutsOf(array, chunk, parts);
+  const auto in_array = [axis](const Cut& cut) {
+    Box box = cut.box;
+    box[axis] = {box[axis].start + cut.part->start(), box[axis].stop + cut.part->start()};
+    return box;
+  };
+  std::vector<Cut> cuts = CutsOf(array, chunk, parts);
+  for (const Box& box : hidden)
+    std::erase_if(cuts, [&](const Cut& cut) { return Hides(box, in_array(cut)); });
   std::int64_t largest_bytes = 1;
   for (const Cut& cut : cuts)
     largest_bytes = std::max(largest_bytes, BytesBehind(*cut.part, cut.box));
@@ -188,9 +205,7 @@ Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk) {
     }
     std::uint64_t checksum = 0;
     UPWELL_CO_LET(cells, co_await ReadChecked(array, cuts[i], checksum));
-    if (cells.empty()) co_return Status();
-    Range& indices = layers.emplace_back(cuts[i].box, std::move(cells)).first[axis];
-    indices = {indices.start + cuts[i].part->start(), indices.stop + cuts[i].part->start()};
+    if (!cells.empty()) layers.emplace_back(in_array(cuts[i]), std::move(cells));
     co_return Status();
   });
   if (!status.ok()) ++failures_;

@@ -20,8 +20,9 @@ class SourceReader {
                Counters& counters, SourceFiles::OnRead on_read);
 
   // The cells as they were when they were attached, or else a failure: kDataLoss if a file has
-  // changed, has gone or is damaged. Empty if the chunk is all fill.
-  Task<Result<Bytes>> Load(AttachedArray array, ChunkKey chunk);
+  // changed, has gone or is damaged. Empty if the chunk is all fill. It may give fill instead
+  // for cells that lie in a `hidden` box, and does not look at files that hold only those.
+  Task<Result<Bytes>> Load(AttachedArray array, ChunkKey chunk, std::vector<Box> hidden = {});
 
   // Takes and stores the checksums that these chunks lack, which are of one batch. At a rate, it
   // passes over files that have changed, and gives kUnavailable once it has had its turn. Without
