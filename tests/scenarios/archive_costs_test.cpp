@@ -133,6 +133,21 @@ TEST_P(BulkLoad, SlowsWithoutFailingOnFileSystemsFarSmallerThanTheSetting) {
     EXPECT_EQ(machine.disk.failed_changes, 0);
 }
 
+TEST_P(BulkLoad, OfPartsForOneCommitGoesOnWithoutANodeWhoseFileSystemIsTooSmall) {
+  SimDisk& disk = scenario_.cluster.machines.back().disk;
+  disk.conditions.capacity_bytes = disk.used_bytes() + 20 * kMiB;
+  world_.RunFor(3s);
+  Transaction whole;
+  for (std::int64_t step = 0; step < 60 * kMiB / step_bytes_; ++step) {
+    const BoxWrite part{
+        id_, {{step, step + 1}, {0, step_bytes_}}, std::as_bytes(std::span(cells_))};
+    const auto ticket = world_.Run(Prepare(client_, {.writes = {part}}));
+    ASSERT_EQ(ticket.status().message(), "");
+    whole.tickets.push_back(*ticket);
+  }
+  EXPECT_EQ(world_.Run(Commit(client_, whole)).status().message(), "");
+}
+
 TEST_P(BulkLoad, GetsTheCachesRoomOnceOtherFilesOrAQuotaHaveTakenTheRest) {
   std::int64_t step = 0;
   for (const bool is_quota : {false, true}) {

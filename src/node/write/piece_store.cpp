@@ -23,6 +23,9 @@ constexpr std::int64_t kMinCommittedPieces = 20'000;
 // Short, because a waiting message holds memory that smaller ones behind it could use.
 constexpr Duration kRoomWait = 250ms;
 constexpr Duration kRoomPoll = 5ms;
+// Intents jam a full journal if this part of it has waited to commit for so many upkeep periods.
+constexpr std::int64_t kJamDivisor = 4;
+constexpr int kJamPeriods = 2;
 // About half the time between two slices of write-back. What is withheld is at most the first part
 // of the journal, so that the archive never lacks work, and nothing below the second of a segment.
 constexpr Duration kLeastHalfLife = 1s;
@@ -364,10 +367,27 @@ Status PieceStore::NoRoom() const {
 Task<> PieceStore::Run() {
   for (;;) {
     co_await share_.Adjust();  // First, since a new cache knows nothing of an old journal.
+    WidenIfJammed();
     co_await MoveStragglers();
     tiers_.memory().SetBookkeeping(BookkeepingBytes());
     co_await Sleep(options_.upkeep_period / 2);
   }
+}
+
+// Parts that wait for one commit are like one large write: no write-back makes room for the rest.
+void PieceStore::WidenIfJammed() {
+  if (!share_.is_cramped() || Backpressure().ok() || intent_bytes_ <= committed_bytes_)
+    return full_since_.reset();
+  if (!full_since_) full_since_.emplace(Now(), log_.state().version);
+  const auto [since, version] = *full_since_;
+  if (Now() - since < kJamPeriods * options_.upkeep_period) return;
+  full_since_.reset();
+  std::int64_t waiting_bytes = 0;
+  for (const auto& [key, held] : held_) {
+    if (held.committed == Version{} && held.staged_at <= version)
+      waiting_bytes += held.slot.size_bytes + kFramingBytes;
+  }
+  if (waiting_bytes > capacity_bytes() / kJamDivisor) share_.Expect(2 * capacity_bytes());
 }
 
 // A segment is freed only with its last piece. So a few pieces that stay would keep the whole

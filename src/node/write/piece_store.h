@@ -132,6 +132,7 @@ class PieceStore {
   std::optional<PieceKey> ReleaseSomeDone(const PieceKey& first);
   Task<std::vector<std::unique_ptr<InMemory>>> Retain(
       std::span<const Piece> pieces, const std::function<bool(const ChunkKey&)>& wanted);
+  void WidenIfJammed();
   Task<> MoveStragglers();
   Task<Status> Move(std::vector<Piece> pieces, std::int64_t bytes);
 
@@ -156,6 +157,7 @@ class PieceStore {
   std::int64_t committed_bytes_ = 0;
   std::int64_t intent_bytes_ = 0;
   std::optional<MonotonicTime> last_full_;
+  std::optional<std::pair<MonotonicTime, Version>> full_since_;  // Of intents, while it is cramped.
   struct {
     MonotonicTime at = Now();
     std::int64_t used_bytes = 0;
