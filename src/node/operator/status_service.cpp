@@ -34,7 +34,7 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const
     out.set_running(load.running);
     for (const auto rate : ClientLoad::kRates) out.add_rates(load.*rate);
   }
-  AddProblems(status);
+  AddProblems(status, rights);
   co_return answer;
 }
 
@@ -70,9 +70,14 @@ void StatusService::ReadGauges() {
   if (options_.annotate) options_.annotate(counters);
 }
 
-void StatusService::AddProblems(pb::StatusResponse& status) const {
+void StatusService::AddProblems(pb::StatusResponse& status, const Rights& rights) const {
   const auto report = [&status](std::string_view what, const Status& trouble) {
     if (!trouble.ok()) status.add_problems(fmt::format("{}: {}", what, trouble.message()));
+  };
+  // For a failure that may quote any array's name, as it was then, and its attached files.
+  const auto report_cells = [&](std::string_view what, const Status& trouble) {
+    const bool plain = trouble.ok() || rights.MayRead("");
+    report(what, plain ? trouble : Status(trouble.code(), "an admin's `upwell status` says why"));
   };
   if (!barriers_.ReachesLog()) status.add_problems("it cannot reach the log in etcd");
   for (std::string& warning : CatalogWarnings(*log_.state().catalog, options_.memory_bytes)) {
@@ -101,7 +106,7 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
   report("it cannot use the archive", pulse_.trouble());
   report("the archive hangs", archive_.silence());
   if (archive_.silence().ok()) report("reads are being refused", admission_.trouble());
-  report("write-back fails", archiver_.trouble());
+  report_cells("write-back fails", archiver_.trouble());
   report("recovery points cannot be stored or deleted", checkpointer_.trouble());
   const Status collecting = collector_.trouble();
   report("it cannot delete from the archive",
@@ -109,7 +114,8 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
   report("the archive is damaged", scrubber_.trouble());
   std::size_t named = 0;
   for (const auto& [chunk, loss] : images_.losses()) {
-    if (++named <= kMaxLossesNamed) report("a chunk cannot be read", loss.why);
+    if (++named <= (rights.MayRead("") ? kMaxLossesNamed : 1))
+      report_cells("a chunk cannot be read", loss.why);
   }
   if (counters_["losses_now"] > 0) status.add_problems("its shards have losses; run `upwell lost`");
   if (log_.IsCommitter()) report("writes are refused", log_.state().CheckOpen());

@@ -54,7 +54,7 @@ class StatusService {
  private:
   Task<> ProbeLogMembers(pb::StatusResponse& status) const;
   void ReadGauges();
-  void AddProblems(pb::StatusResponse& status) const;
+  void AddProblems(pb::StatusResponse& status, const Rights& rights) const;
 
   const LogView& log_;
   const NodeOptions& options_;
