@@ -103,6 +103,10 @@ bool WasAskedBefore(const pb::Change& change, Version position) {
   return !has_tickets && Version{change.began()} < position;
 }
 
+bool OnlyRevokes(const pb::Change& change) {
+  return !WritesCells(change) && change.edits_size() == 1 && change.edits(0).has_revoke_user();
+}
+
 Status LogState::CheckOpen() const {
   if (!closed) return {};
   return {Code::kUnavailable,
@@ -116,7 +120,8 @@ Status LogState::CheckOpenFor(const pb::Change& change) const {
     const auto* snapshot = catalog->snapshots.Get(edit.release_snapshot().name());
     return snapshot == nullptr || !(*snapshot)->lasting;
   };
-  if (!closed || (!WritesCells(change) && std::ranges::all_of(change.edits(), serves_reads)))
+  if (!closed || OnlyRevokes(change) ||
+      (!WritesCells(change) && std::ranges::all_of(change.edits(), serves_reads)))
     return {};
   return CheckOpen();
 }

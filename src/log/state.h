@@ -89,7 +89,7 @@ struct LogState {
   Duration lease() const { return Duration(found.lease_ns()); }
   const ShardEntry& shard(ShardId id) const { return shards[Raw(id)]; }
   Status CheckOpen() const;
-  // The same, but for the unnamed snapshots that reads take.
+  // The same, but for revocations, and the unnamed snapshots that reads take.
   Status CheckOpenFor(const pb::Change& change) const;
   // Whether it is too late to commit. A hold keeps prepared parts, but no request to commit.
   bool HasExpired(const pb::Change& change) const;
@@ -109,6 +109,8 @@ struct LogState {
 
 // Whether a write horizon at `position` bars the request to commit.
 bool WasAskedBefore(const pb::Change& change, Version position);
+
+bool OnlyRevokes(const pb::Change& change);
 
 pb::State Encode(const LogState& state);
 Result<LogState> Decode(const pb::State& state);

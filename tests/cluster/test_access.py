@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from harness import wait_until
+from test_drain_recovery import recover
 from test_page import get
 
 import upwell
@@ -321,3 +322,31 @@ def test_refusals_name_nothing_that_the_user_may_not_list(cluster):
             refused()
         assert "secret" not in str(refusal.value)
         assert "77" not in str(refusal.value)
+
+
+def test_status_names_no_array_or_file_that_the_user_may_not_list(make_cluster, tmp_path):
+    file = tmp_path / "files/secret-file.nc"
+    file.parent.mkdir()
+    xr.Dataset({"v": ("x", np.arange(1000.0))}).to_netcdf(file)
+    cluster = make_cluster(sources=file.parent)
+    guest = add(cluster, "guest", "--read", "public")
+    upwell.attach_files(file, cluster.connect(), "secret-set")
+    file.unlink()
+    cluster.run("evict", "--tier", "disk")
+    with pytest.raises(upwell.DataLoss):
+        cluster.connect()["secret-set/v"][:]
+    assert "secret-set" in cluster.run("status").stdout
+    seen = cluster.run("status", "--json", "--credentials", guest).stdout
+    assert "a chunk cannot be read" in seen
+    assert "secret" not in seen
+
+
+def test_a_closed_cluster_revokes_a_user_and_archives_that(make_cluster):
+    cluster = make_cluster(checkpoint_interval="1h")
+    ana = cluster.connect(credentials=add(cluster, "ana"))
+    cluster.run("close")
+    cluster.run("user", "revoke", "ana", "--timeout=20s")
+    with pytest.raises(upwell.PermissionDenied):
+        ana.list()
+    recover(cluster)
+    assert "ana" not in cluster.run("user", "ls").stdout

@@ -100,6 +100,16 @@ bool Checkpointer::ShouldTrimPastRecoveryPoint() const {
 
 // Whether the recovery point is out of date after it, although nothing was written.
 bool Checkpointer::IsRepair(const pb::Record& record) const {
+  if (record.has_drain()) return record.drain().done();
+  // After a recovery, a new node would pass for the drained one whose address it has.
+  if (record.has_register_member()) {
+    const auto& nodes = log_.state().nodes;
+    const std::string& address = record.register_member().address();
+    const auto had_address = [&](const auto& node) {
+      return node.second.drained && node.second.registration.address() == address;
+    };
+    return record.register_member().empty_disk() && std::ranges::any_of(nodes, had_address);
+  }
   if (record.has_losses()) return record.losses().action() != pb::Losses::NOTE;
   return record.has_archived() && log_.state().recoverable >= log_.machine().checkpoint().version;
 }

@@ -254,10 +254,24 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
     co_await relay_.AwaitAllMembers(log_.state().last_batch);
     co_await settling.Join();
   }
+  if (log_.state().closed && OnlyRevokes(request))
+    UPWELL_CO_TRY(co_await AwaitFlushed(outcome->version));
   pb::CommitResponse response = Verdict(pb::CommitResponse::VERDICT_COMMITTED);
   response.set_version(Raw(outcome->version));
   response.set_created(outcome->created);
   co_return response;
+}
+
+// A closed cluster may lose its disks and its log at any moment. The writer asks again if this
+// fails.
+Task<Status> CommitService::AwaitFlushed(Version version) {
+  checkpointer_.Want(version);
+  for (const MonotonicTime end = Now() + options_.failure_timeout;
+       !checkpointer_.Flushed(version);) {
+    if (!co_await log_.NextBatch(end))
+      co_return Error(Code::kUnavailable, "it is in effect, but the archive does not have it yet");
+  }
+  co_return Status();
 }
 
 // Even a refused change takes room in the log, so one that is sure to be refused is kept out.
@@ -346,9 +360,7 @@ std::optional<pb::CommitResponse> CommitService::HoldBack(const pb::Change& chan
     return response;
   }
   // An admin must be able to revoke the very user who filled the log.
-  if (from.account.access >= Access::kAdmin && change.edits_size() == 1 &&
-      change.edits(0).has_revoke_user())
-    return std::nullopt;
+  if (from.account.access >= Access::kAdmin && OnlyRevokes(change)) return std::nullopt;
   if (OnlyFrees(change) ? checkpointer_.ReserveIsFull() : checkpointer_.LogIsFull()) {
     return NotNow("the log is full of recent changes; send fewer or smaller attributes and boxes");
   }

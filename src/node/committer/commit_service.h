@@ -63,6 +63,7 @@ class CommitService {
   // Gives the answer if the change is not to be logged. Otherwise it has been charged for.
   Task<std::optional<pb::CommitResponse>> Screen(pb::Change& change, const Origin& from,
                                                  bool vouched);
+  Task<Status> AwaitFlushed(Version version);
   void CondenseAcks(pb::Change& change);
   Status Foresee(const pb::Change& change, const Origin& from, bool vouched);
   std::optional<pb::CommitResponse> HoldBack(const pb::Change& change, const Origin& from);
