@@ -35,6 +35,20 @@ TEST(Forwarding, ASmallWriteIsOneMessage) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+TEST(Forwarding, ACommitGoesDirectIfItsForwardersConnectionHasDied) {
+  Scenario scenario(Scenario::Nodes(9));
+  User& rank = scenario.AddUser("rank");
+  rank.client->SetCombines(false);
+  std::int64_t column = 0;
+  while (std::ranges::count(scenario.Keepers(0, column), &scenario.Committer()) > 0) ++column;
+  scenario.Hold([](const Message& m) { return m.Calls<ForwardedCommitMethod>(); });
+  const Future<Status> write = scenario.Write(rank, {{0, 1}, {0, 2}, {2 * column, 2 * column + 2}});
+  scenario.AwaitHeld();
+  EXPECT_EQ(scenario.Await(write).message(), "");
+  scenario.Release();
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
 class OneNodeIsOutOfReach : public testing::TestWithParam<std::tuple<int, bool>> {};
 
 // The committer is among them.

@@ -6,6 +6,8 @@ Task<Result<pb::CommitResponse>> Forwarder::Commit(const pb::ForwardedCommit& fo
                                                    MonotonicTime deadline) {
   const MemberId committer = log_.state().committer;
   if (!log_.state().members.contains(committer)) co_return pb::CommitResponse();  // Not now.
+  // The writer waits while this node answers its probes, even if the connection onwards has died.
+  deadline = std::min(deadline, Now() + kLongestGathering + kLongestGathering / 4);
   bool sent = false;
   auto response = co_await Call<ForwardedCommitMethod>(
       committer, forwarded, deadline, {}, [&] { return log_.state().committer == committer; },
