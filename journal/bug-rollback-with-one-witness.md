@@ -15,6 +15,9 @@ disk has served, whatever its address.
 one node. Asking two helpers for each commit cost a slow committer too much, as `LargeCluster.RelaysKeepASlowCommitterFreeForWrites` showed.
 Nodes that all had new addresses waited for each other, as `test_stored.py` showed, so such a node now goes by the archive.
 
+**A bug of the first fix.** In a large cluster the second bookmark was often asked of a node behind a relay, which gets the log late. On 256 simulated nodes,
+100 writes took 2.8 to 3.0 s, against 0.6 to 0.9 s with one bookmark, over four seeds. With a relay as the helper they took 0.7 to 0.9 s, so relays are asked first.
+
 **Cost.** Each commit waits for a call to another machine and a sync there, beside the committer's own. After a full stop with two machines
 absent, even of one rack, the others wait for `trust_log_through`. So do the nodes of a copied cluster while one of them or the archive is absent.
 
@@ -23,3 +26,4 @@ absent, even of one rack, the others wait for `trust_log_through`. So do the nod
 
 **What remains.** Snapshots of whole disks put back etcd and all machines but one, and the archive is away or goes back too. What is left is,
 bit for bit, what a power cut leaves that took that machine, and the cluster must go on after that. Nor can an old log name nodes that joined later.
+`test_no_node_serves_snapshots_of_all_disks_but_one` shows it, and is expected to fail.

@@ -274,7 +274,7 @@ class Node {
          commits_.OnBatch();
        }}};
   const LogView& log_ = replica_.view();
-  LogBookmark bookmark_{log_, world_.runtime, world_.disk, caller_};
+  LogBookmark bookmark_{log_, options_.limits, world_.runtime, world_.disk, caller_};
   GuardedArchive archive_{log_, world_.runtime, world_.archive, exit_, counters_};
   AdaptiveTimeout adaptive_{options_.failure_timeout};
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_, adaptive_};

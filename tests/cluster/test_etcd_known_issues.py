@@ -1,8 +1,14 @@
 """What still goes wrong around etcd. The README's known issues describe each."""
 
+import subprocess
+
 import pytest
-from harness import wait_until
+from harness import upwell, wait_until
 from test_deployment import Deployment
+from test_old_etcd import go_back
+from test_up import ETCD
+
+import upwell as package
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="they cannot tell that no disk is old")
@@ -17,3 +23,25 @@ def test_two_members_start_after_a_power_cut_that_the_third_did_not_survive(tmp_
         wait_until(lambda: site.run("admin", "flush", "--timeout=2s").returncode == 0, 5)
     finally:
         site.scrap()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a power cut that takes one node looks the same")
+def test_no_node_serves_snapshots_of_all_disks_but_one(cluster, tmp_path):
+    cluster.connect().create_array("a", shape=(1,), dtype="int8")[:] = 1
+    cluster.down()
+    subprocess.run(["cp", "-a", "--sparse=always", cluster.dir, tmp_path / "old"], check=True)
+    cluster.up()
+    cluster.connect()["a"][:] = 2
+    cluster.down()
+    for node in ("node-1", "node-2"):  # A snapshot brings back the very file, and not a copy.
+        note, old_note = (top / node / "log-bookmark" for top in (cluster.dir, tmp_path / "old"))
+        old_bytes = old_note.read_bytes()
+        note.rename(old_note)
+        old_note.write_bytes(old_bytes)
+    go_back(cluster, tmp_path / "old", [*ETCD, "node-1", "node-2", "archive"])
+    upwell("up", "--dir", cluster.dir, check=False)
+    try:
+        value = cluster.connect(timeout=15)["a"][0]
+    except package.Error:
+        return
+    assert value == 2

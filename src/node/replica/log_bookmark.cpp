@@ -54,11 +54,13 @@ Status LogWentBackwards(std::string_view evidence) {
                evidence);
 }
 
-LogBookmark::LogBookmark(const LogView& log, Runtime& runtime, Disk& disk, Caller& caller)
+LogBookmark::LogBookmark(const LogView& log, const NodeLimits& limits, Runtime& runtime, Disk& disk,
+                         Caller& caller)
     : log_(log),
       runtime_(runtime),
       disk_(disk),
       caller_(caller),
+      tree_(log, limits),
       written_{&LogBookmark::SaveUnsynced, kGapBetweenWrites},
       synced_{&LogBookmark::Save, kGapBetweenSyncs} {}
 
@@ -205,7 +207,7 @@ bool LogBookmark::IsNoted(std::uint64_t batch) {
   });
 }
 
-// Those that answered last are asked first.
+// Relays get a batch long before their followers do. Then those that answered last come first.
 void LogBookmark::AskHelpers(std::uint64_t batch, std::size_t count) {
   const LogState& state = log_.state();
   const bool by_machine = SpansMachines(state);
@@ -214,10 +216,11 @@ void LogBookmark::AskHelpers(std::uint64_t batch, std::size_t count) {
     if (id != log_.self() && state.InGoodStanding(id)) members.push_back(id);
   }
   count = std::min(count, members.size());
+  const std::set<MemberId>& relays = tree_.place().all_relays;
   const auto last = members.begin() + static_cast<std::ptrdiff_t>(count);
   std::ranges::partial_sort(members, last, std::greater(), [&](MemberId member) {
-    return std::tuple(AreApart(log_.self(), member, by_machine), helpers_[member].noted_batch,
-                      ~Raw(member));
+    return std::tuple(AreApart(log_.self(), member, by_machine), relays.contains(member),
+                      helpers_[member].noted_batch, ~Raw(member));
   });
   members.resize(count);
   for (const MemberId member : members) {

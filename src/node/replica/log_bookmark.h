@@ -8,6 +8,7 @@
 #include "base/scope.h"
 #include "base/signal.h"
 #include "node/replica/log_view.h"
+#include "node/replica/relay_tree.h"
 #include "rpc/caller.h"
 #include "rpc/reply.h"
 #include "runtime/disk.h"
@@ -32,7 +33,8 @@ class LogBookmark {
     std::uint64_t batch_checksum = 0;
   };
 
-  LogBookmark(const LogView& log, Runtime& runtime, Disk& disk, Caller& caller);
+  LogBookmark(const LogView& log, const NodeLimits& limits, Runtime& runtime, Disk& disk,
+              Caller& caller);
 
   // Call before the log is read. Fails on a format that it does not know.
   Task<Status> Load();
@@ -89,6 +91,7 @@ class LogBookmark {
   Runtime& runtime_;
   Disk& disk_;
   Caller& caller_;
+  RelayTree tree_;
   std::shared_ptr<File> file_;
   std::optional<Place> loaded_;
   bool batch_differs_ = false;

@@ -30,6 +30,7 @@ RelayTree::Place RelayTree::WorkOut() const {
     if (relay == MemberId{}) {
       relay = node.member;
       ++place.branches;
+      place.all_relays.insert(relay);
     } else if (relay == log_.self()) {
       place.relays = true;
     } else if (node.member == log_.self()) {

@@ -1,6 +1,8 @@
 // Says from whom each member takes the log and its barriers.
 #pragma once
 
+#include <set>
+
 #include "node/common/node_limits.h"
 #include "node/replica/log_view.h"
 
@@ -16,6 +18,7 @@ class RelayTree {
     bool relays = false;
     // How many members follow the committer itself.
     std::int64_t branches = 0;
+    std::set<MemberId> all_relays = {};
   };
 
   RelayTree(const LogView& log, const NodeLimits& limits) : log_(log), limits_(limits) {}
