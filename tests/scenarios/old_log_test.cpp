@@ -306,6 +306,37 @@ TEST_F(OldLog, StopsNodesWhoseDisksWentBackWithItOnceALateArchiveAnswers) {
   ExpectAllStop("the archive has seen");
 }
 
+// Whether the node was the committer, and whether the copy has its expulsion.
+class OldLogAndPause : public OldLog, public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  OldLogAndPause() { scenario_.world.RunFor(5s); }  // For a first pulse.
+
+  // Requires that `paused_` does not run. The others stop.
+  void GoOnAndBack() {
+    if (std::get<1>(GetParam())) scenario_.world.RunFor(3s);
+    const SimLogStore::Contents before = cluster_.log.Copy();
+    ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.whole_step)).ok());
+    scenario_.world.RunFor(10s);
+    cluster_.log.Restore(before);
+    scenario_.world.RunFor(5s);
+  }
+
+  Machine& paused_ =
+      cluster_.machines[(scenario_.Committer().index + (std::get<0>(GetParam()) ? 0 : 1)) % 3];
+};
+
+TEST_P(OldLogAndPause, TheNodeThatWakesNeitherServesNorAppends) {
+  paused_.process->Pause();
+  GoOnAndBack();
+  const std::uint64_t end = cluster_.log.last_batch();
+  paused_.process->Resume();
+  ExpectAllStop("");
+  EXPECT_EQ(cluster_.log.last_batch(), end);
+}
+
+INSTANTIATE_TEST_SUITE_P(OldLog, OldLogAndPause,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
 TEST_F(OldLog, IsNoticedAlthoughItHasGrownAgain) {
   cluster_.archive.conditions.away = true;  // So that it tells nothing, and nothing is trimmed.
   EXPECT_THAT(ExitAfterLogGrewFor(30s), HasSubstr("is not the one that this node has read"));

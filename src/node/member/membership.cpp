@@ -50,6 +50,8 @@ Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& 
 
 void Membership::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
+  // A pause that stopped its clock leaves no gap, and a node that is alone then takes over.
+  if (record.has_lead() && log_.IsCommitter()) archive_seen_ = false;
   if (nonce_ != 0 && record.register_member().nonce() == nonce_) {
     if (applied.outcome.status.code() == Code::kPermissionDenied) exit_.Set(NodeExit::kDrained);
     if (!applied.outcome.status.ok()) return;
@@ -123,7 +125,7 @@ Task<Status> Membership::CheckLogAgainstArchive() {
     return newest > state.version ||
            (state.pulse != Version{} && pulses.size() > kMaxStrayPulses && pulses[0] > state.pulse);
   };
-  if (is_later()) UPWELL_CO_TRY(co_await follower_.DirectBarrier());
+  if (is_later()) UPWELL_CO_TRY(co_await follower_.UncheckedBarrier());
   if (!is_later()) {
     // Or else it is not mounted, or is an older copy. The first release stored no pulses.
     archive_seen_ = newest >= logged && (!pulses.empty() || state.level == Level::kRelease01);
@@ -134,11 +136,17 @@ Task<Status> Membership::CheckLogAgainstArchive() {
                   Raw(state.pulse), Raw(newest)));
 }
 
+Task<Status> Membership::RecheckLog() {
+  archive_seen_ = false;
+  const Status log = co_await CheckLogAgainstArchive();
+  if (log.code() == Code::kDataLoss) exit_.Set(log);
+  co_return log;
+}
+
 Task<> Membership::CheckLogOnceArchiveAnswers() {
-  while (!archive_seen_) {
+  for (;;) {
     co_await Sleep(kPulsePeriod);
-    if (const Status log = co_await CheckLogAgainstArchive(); log.code() == Code::kDataLoss)
-      exit_.Set(log);
+    if (!archive_seen_) std::ignore = co_await RecheckLog();
   }
 }
 
@@ -169,6 +177,7 @@ Task<Result<NodeExit>> Membership::Run(Future<bool> stop) {
   Scope duties;
   duties.Spawn(ShedLeaderInQuarantine());
   duties.Spawn(CheckLogOnceArchiveAnswers());
+  follower_.CheckAfterGaps([this] { return RecheckLog(); });
   while (!stop.ready()) {
     const NodeEntry* own = id_ == NodeId{} ? nullptr : &log_.state().nodes.at(id_);
     if (own != nullptr && own->drained && own->member == log_.self()) {

@@ -46,6 +46,7 @@ class Membership {
   // Every lease and commit passes etcd's leader, so a machine in quarantine must not keep it.
   Task<> ShedLeaderInQuarantine();
   Task<Status> TryOpen();
+  Task<Status> RecheckLog();
   Task<> CheckLogOnceArchiveAnswers();
   Task<Status> Found(bool directory_is_used);
   Task<> Register();

@@ -187,6 +187,12 @@ Task<Status> Appender::Write(pb::Batch batch) {
   const auto is_late = [this](const pb::Record& record) { return IsLate(record); };
   Status fits;
   while (log_.state().last_batch < number) {
+    if (follower_.HasGap()) {
+      const Status passed = co_await follower_.DirectBarrier();
+      if (Now() > began + options_.failure_timeout) trouble_ = passed;
+      if (!passed.ok()) co_await Sleep(kRetryDelay);
+      continue;
+    }
     if (!fits.ok() || std::ranges::any_of(batch.records(), is_late)) {
       batch.clear_records();
       bytes = batch.SerializeAsString();

@@ -48,6 +48,13 @@ Task<> Follower::Run() {
 }
 
 Task<Status> Follower::DirectBarrier() {
+  UPWELL_CO_TRY(co_await UncheckedBarrier());
+  if (HasGap()) UPWELL_CO_TRY(co_await check_());
+  followed_at_ = Now();
+  co_return Status();
+}
+
+Task<Status> Follower::UncheckedBarrier() {
   const std::uint64_t applied = log_.state().last_batch;
   const MonotonicTime began = Now();
   UPWELL_CO_LET(end, co_await log_store_.Barrier());
@@ -93,9 +100,11 @@ Task<Status> Follower::Ask(MemberId source, pb::FollowRequest::Wait wait, Durati
   request.set_member(Raw(log_.self()));
   request.set_last_batch(log_.state().last_batch);
   request.set_wait(wait);
-  const MonotonicTime deadline = Now() + timeout;
+  const MonotonicTime began = Now();
+  const MonotonicTime deadline = began + timeout;
   UPWELL_CO_LET(reply,
                 co_await caller_.Call<FollowMethod>(log_.AddressOf(source), request, deadline));
+  if (wait != pb::FollowRequest::WAIT_FOR_NEWS) followed_at_ = std::max(followed_at_, began);
   if (wait != pb::FollowRequest::WAIT_FOR_NEWS &&
       (source == place().relay ? reply.message.committer_answers() : place().relay == MemberId{})) {
     in_touch_until_ = Now() + Timeout() * 3 / 8;

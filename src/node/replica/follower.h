@@ -1,6 +1,8 @@
 // Brings batches to a node's copy of the log: from its relay, the committer, or else etcd.
 #pragma once
 
+#include <functional>
+
 #include "node/common/exit.h"
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
@@ -31,8 +33,15 @@ class Follower {
   // Asks its relay, or the committer if it has none that answers, and applies the log as far as
   // the answer says.
   Task<Status> Follow(pb::FollowRequest::Wait wait);
-  // A barrier straight from etcd, shared with nobody.
+  // A barrier straight from etcd, shared with nobody. After a gap, it includes the check below.
   Task<Status> DirectBarrier();
+  // The same without that check.
+  Task<Status> UncheckedBarrier();
+
+  // While a node is paused or cut off, the log may go on and then be put back to where the node
+  // left it. So after such a gap, `check` must pass before etcd is believed.
+  void CheckAfterGaps(std::function<Task<Status>()> check) { check_ = std::move(check); }
+  bool HasGap() const { return check_ && Now() > followed_at_ + 2 * Timeout(); }
   // Fills the log's next number with an empty batch, unless another lands first, and applies it.
   Task<Status> FillNextBatch();
 
@@ -65,6 +74,8 @@ class Follower {
   Replica& replica_;
   AdaptiveTimeout& adaptive_;
   RelayTree tree_{log_, options_.limits};
+  std::function<Task<Status>()> check_;
+  MonotonicTime followed_at_ = MonotonicTime::min();  // The last barrier that could be believed.
   MonotonicTime in_touch_until_ = MonotonicTime::min();
   MonotonicTime shun_relay_until_ = MonotonicTime::min();
   google::protobuf::Map<std::uint64_t, std::uint64_t> progress_;
