@@ -68,6 +68,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [Values through xarray: one encoder, and what counts as missing](xarray-values.md)
 - [Joining files without changing a value](file-series.md)
 - [Serving other tools: the libraries, and clients that hide failures](serving.md)
+- [Leads about files, Python and serving](client-leads.md)
 - [Which allocator the node uses](allocator.md)
 - [Holding resident memory to the cap](resident-memory.md)
 - [Writes that do not collapse](write-grants.md)

@@ -23,7 +23,7 @@ the scenario `Attached.AStoredChecksumFindsDamageUnderTheOldStampAfterARestart`.
 checksum now interrupt the wait. No test covers two surveys at once, and they can still collide between one load
 and one store.
 
-`--trust-times` still accepts whatever the user vouches for. A Zarr array that 0.2.0 attached goes by times until
+`--trust-times` still accepts whatever the user vouches for. A Zarr array that [0.2.0 attached](bug-attached-by-0.2.0.md) goes by times until
 `--refresh` or its first checksums, because nothing else was recorded of it (row 15). Refusing to read it would break
 the promise that old data opens.
 

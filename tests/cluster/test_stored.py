@@ -1,5 +1,6 @@
 """Opens the clusters that earlier releases stored. See stored_cluster.py."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -160,3 +161,16 @@ def test_what_an_earlier_release_attached_gives_its_cells_or_an_error(cluster, s
     (db := cluster.connect()).evict("disk")
     for name in stored_attached.REFRESHED:
         np.testing.assert_array_equal(db[name]["v"][:], want, name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 recorded only a time")
+@pytest.mark.parametrize("release", ["0.2.0"])
+def test_a_chunk_that_was_rewritten_under_an_earlier_time_is_refused(sources, request):
+    """As on a file server whose clock lags, before the upgrade."""
+    chunk = sources / "zarr3/v/c/2/0/0"
+    old = chunk.stat()
+    shutil.copyfile(sources / "zarr3/v/c/3/0/0", chunk)
+    os.utime(chunk, ns=(old.st_atime_ns, old.st_mtime_ns))
+    db = request.getfixturevalue("cluster").connect()
+    with contextlib.suppress(package.DataLoss):
+        np.testing.assert_array_equal(db["zarr3/v"][4], stored_attached.dataset()["v"][4])
