@@ -75,6 +75,11 @@ void FailureDetector::CompareTrials(const LogState& state, MonotonicTime now) {
   without_archive_.clear();
   if (std::ranges::none_of(records_, [this](auto& entry) { return FailsTrials(entry.second); }))
     return;
+  trial_bytes_ = 0;
+  for (const auto& [id, record] : records_) {
+    if (FailsTrials(record))
+      trial_bytes_ = std::max(trial_bytes_, record.vitals.reach().own_bytes());
+  }
   Duration patience = Duration::max();
   for (const auto& [id, record] : records_ | std::views::reverse) {
     if (!record.ever_heard || now - record.last_heartbeat > 2 * timeout_ || FailsTrials(record))
@@ -82,7 +87,8 @@ void FailureDetector::CompareTrials(const LogState& state, MonotonicTime now) {
     if (witnesses_.size() < kArchiveWitnesses) witnesses_.insert(id);
     const pb::Reach& reach = record.vitals.reach();
     const Duration wait = kArchivePatience * std::max(timeout_, Duration(reach.took_ns()));
-    if (Duration(reach.passed_for_ns()) >= wait) patience = std::min(patience, wait);
+    if (Duration(reach.passed_for_ns()) >= wait && reach.tried_bytes() >= trial_bytes_)
+      patience = std::min(patience, wait);
   }
   for (const auto& [id, record] : records_) {
     if (Duration(record.vitals.reach().failed_for_ns()) < patience || !FailsTrials(record))

@@ -42,6 +42,8 @@ class FailureDetector {
   bool LacksArchive(MemberId member) const { return without_archive_.contains(member); }
   // Whether its trials of the archive are wanted, since another member's fail.
   bool IsWitness(MemberId member) const { return witnesses_.contains(member); }
+  // The largest upload that those others fail to make.
+  std::int64_t trial_bytes() const { return trial_bytes_; }
   // Who could take over from the committer.
   std::optional<MemberId> Successor(const LogState& state, MonotonicTime now) const;
 
@@ -64,6 +66,7 @@ class FailureDetector {
   std::map<MemberId, MonotonicTime> lagged_at_;  // Those whose disks have lately been slow.
   std::map<NodeId, MonotonicTime> shunned_until_;
   std::set<MemberId> witnesses_;
+  std::int64_t trial_bytes_ = 0;
   std::set<MemberId> without_archive_;
 };
 

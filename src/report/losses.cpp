@@ -39,7 +39,8 @@ std::string Remedy(const Loss& loss) {
       return "A write was given up. Write these cells again, or drop them.";
     case Loss::Cause::kObject:
       return fmt::format(
-          "The archive object {} is missing or damaged. Restore it, write these cells again, or "
+          "The archive object {} is missing or damaged, or does not answer. Restore it, write "
+          "these cells again, or "
           "drop them.",
           loss.detail.empty() ? "that holds them" : loss.detail);
     case Loss::Cause::kIndex:

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/task.h"
+#include "base/time.h"
 #include "upwell/result.h"
 
 namespace upwell {
@@ -54,6 +55,8 @@ class Archive {
   virtual Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) = 0;
   // Whether reads of the object are known to hang, while others do not.
   virtual bool Hangs(const std::string& /*name*/) const { return false; }
+  // For how long the first of those has hung.
+  virtual Duration longest_hang() const { return {}; }
   // The objects directly in `folder`, which ends in "/", under their whole names, sorted. An
   // archive that cannot be pinned also takes the start of a name.
   virtual Task<Result<std::vector<ObjectEntry>>> List(std::string folder) = 0;

@@ -110,6 +110,25 @@ TEST(HungObject, DoesNotStopWriteBack) {
   EXPECT_EQ(cold.Finish(), "");
 }
 
+TEST(HungObject, DoesNotStopTheWriteBackOfAPatchOnIt) {
+  ColdCluster cold(3);
+  cold.archive.hung = cold.Packs();
+  for (std::int64_t row = 0; row < 10; row += 2) {
+    ASSERT_TRUE(cold.Await(cold.Write(cold.user, {{0, 1}, {row, row + 1}, {0, 16}})).ok());
+    ASSERT_TRUE(cold.Await(cold.Write(cold.user, cold.one_cell)).ok());
+    ASSERT_TRUE(cold.FlushesWithin(60s));
+    cold.world.RunFor(30s);
+  }
+  User& hasty = cold.AddUser("hasty", {.timeout = 10s});
+  EXPECT_EQ(cold.Await(cold.Read(hasty, cold.whole_step)).code(), Code::kUnavailable);
+  cold.archive.hung.clear();
+  EXPECT_EQ(cold.Await(cold.Read(cold.user, cold.whole_step)).message(), "");
+  cold.world.RunFor(30s);
+  const ClusterStatus status = *cold.world.Run(GetStatus(cold.testbed.client));
+  for (const NodeStatus& node : status.nodes) EXPECT_THAT(node.problems, testing::IsEmpty());
+  EXPECT_EQ(cold.Finish(), "");
+}
+
 // The latency in seconds, and whether only reads of data have it.
 class SlowArchive : public testing::TestWithParam<std::tuple<int, bool>> {
  protected:
@@ -199,6 +218,41 @@ INSTANTIATE_TEST_SUITE_P(Outages, NodeWithoutArchive,
                                          Outage{"OneOfTwo", 2, 1, true, true},
                                          Outage{"AllButOne", 4, 3, true, false}),
                          [](const auto& info) { return info.param.name; });
+
+// The size from which they fail, whether they hang, and whether the node is the committer.
+class NodeWhoseUploadsFail : public testing::TestWithParam<std::tuple<int, bool, bool>> {};
+
+TEST_P(NodeWhoseUploadsFail, HandsItsShardsOverAndGetsThemBack) {
+  const auto [least_bytes, hang, of_committer] = GetParam();
+  ColdCluster cold(4);
+  cold.cluster.on_durable = {};
+  const std::vector<std::int64_t> owned = cold.OwnedShards();
+  const std::size_t victim = (cold.Committer().index + (of_committer ? 0 : 1)) % 4;
+  cold.archive.failing_uploads[cold.cluster.machines[victim].host] = least_bytes;
+  cold.archive.uploads_hang = hang;
+  // Its reads, which work, must not excuse it.
+  const auto keep_reading = [&]() -> Task<Status> {
+    for (;; co_await Sleep(500ms)) std::ignore = co_await Evict(*cold.user.client, /*disk=*/true);
+  };
+  Scenario::Start(cold.user, keep_reading());
+  cold.KeepReading(cold.AddUser("reader"), cold.whole_step, 200ms);
+  for (int i = 0; i < 3; ++i) {
+    cold.WriteLargeChunks(16);
+    ASSERT_TRUE(cold.FlushesWithin(i == 0 ? 25s : 5s)) << i;
+    cold.world.RunFor(1min);
+  }
+
+  cold.archive.failing_uploads.clear();
+  cold.world.RunFor(1min);
+  EXPECT_THAT(cold.OwnedShards(), testing::UnorderedElementsAreArray(owned));
+}
+
+INSTANTIATE_TEST_SUITE_P(Refused, NodeWhoseUploadsFail,
+                         testing::Combine(testing::Values(0, 1, 100'000), testing::Values(false),
+                                          testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(Hung, NodeWhoseUploadsFail,
+                         testing::Combine(testing::Values(0, 1), testing::Values(true),
+                                          testing::Bool()));
 
 bool Moves(const pb::Record& record) {
   return record.has_move() || record.has_lead() || record.has_homes();

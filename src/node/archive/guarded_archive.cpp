@@ -18,6 +18,8 @@ constexpr Duration kLateAfter = 2s;
 constexpr std::size_t kLooksAtOnce = 64;
 constexpr Duration kQuickestLasts = 10s;
 constexpr Duration kLeastRise = 100ms;
+constexpr int kLooksPerTrialUpload = 4;
+constexpr std::int64_t kTrialPartBytes = 16 * kKiB;
 constexpr int kPulsesOfOnePlace = 3;
 // Less than `recover` watches a silent archive before it fences a life.
 constexpr Duration kInspectionLasts = 3 * kPulsePeriod + 500ms;
@@ -71,9 +73,13 @@ Task<Status> GuardedArchive::Put(std::string name, std::vector<Bytes> parts) {
   UPWELL_CO_LET(pinned,
                 co_await (std::ranges::any_of(uploads_, covers) ? EnterForUpload() : Enter()));
   const MonotonicTime began = Now();
-  UPWELL_CO_TRY(co_await pinned.archive->Put(name, std::move(parts)));
+  const auto size_bytes = static_cast<std::int64_t>(TotalSize(parts));
+  if (const Status put = co_await pinned.archive->Put(name, std::move(parts)); !put.ok()) {
+    if (put.code() != Code::kNoSpace) last_refusal_ = {Now(), size_bytes};
+    co_return put;
+  }
   puts_.Add(Now() - began);
-  last_transfer_ = Now();
+  last_put_ = Now();
   bool noted = false;
   for (const std::weak_ptr<Uploads>& begun : uploads_) {
     if (!covers(begun)) continue;
@@ -165,7 +171,7 @@ Task<Result<Bytes>> GuardedArchive::TimedGet(std::string name, std::int64_t offs
   const MonotonicTime began = Now();
   Result<Bytes> data = co_await scheduler().Watch(store_.Get(std::move(name), offset, size));
   if (data.code() != Code::kUnavailable) gets_.Add(Now() - began);
-  if (data.ok()) last_transfer_ = Now();
+  if (data.ok()) last_read_ = Now();
   co_return data;
 }
 
@@ -180,16 +186,28 @@ bool GuardedArchive::IsLate() const {
          (!waiting_since_.empty() && Now() - *waiting_since_.begin() > kLateAfter + round_trip_);
 }
 
-Task<Status> GuardedArchive::TryOut() {
+// Reads that work explain a slow look, but not an upload that takes far longer than that.
+MonotonicTime GuardedArchive::trial_excused_until() const {
+  return std::max(last_put_, trial_upload_due_.value_or(last_read_));
+}
+
+Task<Status> GuardedArchive::TryOut(std::int64_t size_bytes) {
+  const MonotonicTime began = Now();
+  trial_upload_due_.reset();
   UPWELL_CO_LET(sight, co_await Look());
+  trial_upload_due_ = Now() + kLooksPerTrialUpload * (Now() - began);
   Archive& archive = *sight.pinned.archive;
   // Each trial has the same name, so refused deletes leave just one.
-  const std::string probe = fmt::format("{}{}{:016x}", kRecoveryFolder, kProbeMark,
+  const std::string probe = fmt::format("{}{}{:016x}", ShardFolder(ShardId{}), kProbeMark,
                                         log_.state().found.cluster_id() ^ Raw(log_.self()));
   const Status copied = co_await archive.Copy(AnchorName(log_.state().found, sight.pulse), probe);
   if (!copied.ok() && copied.code() != Code::kOutdated) co_return copied;
+  const Bytes zeros = Bytes::Copy(std::string(kTrialPartBytes, '\0'));
+  std::vector parts(size_bytes / kTrialPartBytes, zeros);
+  parts.push_back(zeros.Slice(0, size_bytes % kTrialPartBytes));
+  const Status put = co_await archive.Put(probe, std::move(parts));
   std::ignore = co_await archive.Remove(probe);
-  co_return Status();
+  co_return put;
 }
 
 Task<Result<std::vector<ObjectEntry>>> GuardedArchive::List(std::string folder) {

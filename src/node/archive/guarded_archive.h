@@ -31,6 +31,7 @@ class GuardedArchive final : public ScheduledArchive {
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   bool Hangs(const std::string& name) const override { return !hung_reads_.Check(name).ok(); }
+  Duration longest_hang() const override { return hung_reads_.longest_hang(); }
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Status> Remove(std::string name) override;
   Task<std::optional<std::int64_t>> FreeBytes() override { return store_.FreeBytes(); }
@@ -85,10 +86,16 @@ class GuardedArchive final : public ScheduledArchive {
   Status silence() const;
   // Whether reads hang, or some look or put has been waiting for seconds.
   bool IsLate() const;
-  // When a read or a put last succeeded.
-  MonotonicTime last_transfer() const { return last_transfer_; }
-  // Looks, stores a probe, and removes it.
-  Task<Status> TryOut();
+  // Looks, stores a probe of that size among the packs, and removes it.
+  Task<Status> TryOut(std::int64_t size_bytes);
+  // Until then, a trial under way may only have been waiting behind this node's own transfers.
+  MonotonicTime trial_excused_until() const;
+  // The last put that failed, other than for lack of room.
+  struct Refusal {
+    MonotonicTime at = MonotonicTime::min();
+    std::int64_t size_bytes = 0;
+  };
+  const Refusal& last_refusal() const { return last_refusal_; }
   // See `HungReads`.
   void GiveUpLateReadsUntil(MonotonicTime end) { hung_reads_.GiveUpLateReadsUntil(end); }
 
@@ -132,7 +139,10 @@ class GuardedArchive final : public ScheduledArchive {
   SingleFlight<bool, Result<Pinned>> checks_;
   std::vector<std::weak_ptr<Uploads>> uploads_;
   std::multiset<MonotonicTime> waiting_since_;
-  MonotonicTime last_transfer_ = MonotonicTime::min();
+  MonotonicTime last_read_ = MonotonicTime::min();  // That succeeded.
+  MonotonicTime last_put_ = MonotonicTime::min();
+  Refusal last_refusal_;
+  std::optional<MonotonicTime> trial_upload_due_;
   int transfers_ = 0;
   Signal idle_;
   Scope looking_;

@@ -27,7 +27,7 @@ Task<Result<Bytes>> HungReads::Watch(std::string name, std::int64_t offset, Dura
       refusing_until_ = giving_up_until_;
       co_return CutOff();
     }
-    if (suspects_.try_emplace(name, false).second)
+    if (suspects_.try_emplace(name, kNever).second)
       examinations_.Spawn(Examine(name, offset, patience));
   }
   co_return answer;
@@ -44,9 +44,10 @@ Task<> HungReads::Examine(std::string name, std::int64_t offset, Duration patien
     for (Duration wait = patience + kSlownessFactor * (Now() - began);; wait *= 2) {
       probes.Spawn(Probe(name, offset, answered));
       if (co_await answered.Wait(Now() + wait)) break;
-      if (!suspects_[name] && (co_await look_()).ok()) suspects_[name] = !answered.ready();
+      if (suspects_[name] == kNever && (co_await look_()).ok() && !answered.ready())
+        suspects_[name] = Now();
     }
-    suspects_[name] = false;
+    suspects_[name] = kNever;
   }
   co_await Sleep(patience + kSlownessFactor * (Now() - began));
   suspects_.erase(name);
@@ -60,13 +61,19 @@ Task<> HungReads::Probe(std::string name, std::int64_t offset, Future<bool> answ
 
 Status HungReads::Check(const std::string& name) const {
   const auto suspect = suspects_.find(name);
-  if (suspect == suspects_.end() || !suspect->second) return {};
+  if (suspect == suspects_.end() || suspect->second == kNever) return {};
   return Error(Code::kUnavailable, "the archive's object {} does not answer, although others do",
                name);
 }
 
+Duration HungReads::longest_hang() const {
+  MonotonicTime first = Now();
+  for (const auto& [name, since] : suspects_) first = std::min(first, since);
+  return Now() - first;
+}
+
 Status HungReads::trouble() const {
-  for (const auto& [name, hangs] : suspects_) UPWELL_TRY(Check(name));
+  for (const auto& [name, since] : suspects_) UPWELL_TRY(Check(name));
   return {};
 }
 

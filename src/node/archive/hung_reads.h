@@ -28,6 +28,7 @@ class HungReads {
   Status Check(const std::string& name) const;
   // Names an object that hangs, if one does.
   Status trouble() const;
+  Duration longest_hang() const;
 
  private:
   Task<> Examine(std::string name, std::int64_t offset, Duration patience);
@@ -37,7 +38,7 @@ class HungReads {
   const std::function<Task<Status>()> look_;
   MonotonicTime giving_up_until_ = MonotonicTime::min();
   MonotonicTime refusing_until_ = MonotonicTime::min();
-  std::map<std::string, bool> suspects_;  // And whether each hangs.
+  std::map<std::string, MonotonicTime> suspects_;  // And since when each hangs, or `kNever`.
   Scope examinations_;
 };
 

@@ -55,6 +55,7 @@ void ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat, pb::Heartbea
     crash_reported_.NotifyAll();
   reply.set_delay_ns(adaptive_.Delay(Now()).count());
   reply.set_try_archive(detector_->IsWitness(MemberId{heartbeat.member()}));
+  if (reply.try_archive()) reply.set_trial_bytes(detector_->trial_bytes());
   reply.set_lacks_archive(detector_->LacksArchive(MemberId{heartbeat.member()}));
 }
 

@@ -123,7 +123,9 @@ Task<bool> Images::RootMovedOn(ShardId shard, Version revision) {
 }
 
 bool Images::MayBeLost(const ChunkKey& chunk, Code code) const {
-  return IsLoss(code) || (code == Code::kUnavailable && !LostIn(log_.state().lost, chunk).empty());
+  return IsLoss(code) ||
+         (code == Code::kUnavailable &&
+          (salvager_.PassesHungObjects() || !LostIn(log_.state().lost, chunk).empty()));
 }
 
 Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe, Failure& failure) {

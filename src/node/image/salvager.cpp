@@ -5,6 +5,14 @@
 #include "tiers/common/compute.h"
 
 namespace upwell {
+namespace {
+
+// Longer than a slow object takes, and shorter than writers wait for room.
+constexpr Duration kLongestWaitForBase = 10s;
+
+}  // namespace
+
+bool Salvager::PassesHungObjects() const { return archive_.longest_hang() > kLongestWaitForBase; }
 
 Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
   const ChunkKey& chunk = recipe.chunk();
@@ -19,7 +27,7 @@ Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
     const Box written =
         pieces.empty() ? recipe.layout()->BoxOf(chunk) : pieces.front().array().InsideOf(chunk);
     UPWELL_CO_LET(reopened, co_await Reopen({recipe.layout(), recipe.attached().source}, base.where,
-                                            written, recipe.lost()));
+                                            written, recipe.lost(), PassesHungObjects()));
     salvage = std::move(reopened);
   }
   std::vector<Box> unlisted;
@@ -48,9 +56,10 @@ Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
 // A cell that is marked lost was last written by the newest listed piece that covers it. So the
 // listed pieces, laid over each other in order, give what belongs in every hole.
 Task<Result<Salvager::Salvage>> Salvager::Reopen(AttachedArray array, ArchivedImage where,
-                                                 Box written, std::span<const LostPiece> lost) {
+                                                 Box written, std::span<const LostPiece> lost,
+                                                 bool pass_hung) {
   const LayoutPtr layout = array.layout;
-  auto salvage = co_await Recover(array, where, written);
+  auto salvage = co_await Recover(array, where, written, pass_hung);
   if (!salvage.ok() || !salvage->remnant.Has(Remnant::Cell::kLost)) co_return salvage;
   Remnant found(layout, where.chunk, {});
   found.Lose(layout->BoxOf(where.chunk));
@@ -88,7 +97,7 @@ Task<bool> Salvager::CanFetch(const LostPiece& piece) {
 // The block is an image, a remnant, or unreadable.
 // NOLINTNEXTLINE(misc-no-recursion): a remnant's base is older than itself.
 Task<Result<Salvager::Salvage>> Salvager::Recover(AttachedArray array, ArchivedImage where,
-                                                  Box written) {
+                                                  Box written, bool pass_hung) {
   const ChunkKey chunk = where.chunk;
   const LayoutPtr layout = array.layout;
   const ShardId shard = layout->ShardOf(chunk);
@@ -96,7 +105,10 @@ Task<Result<Salvager::Salvage>> Salvager::Recover(AttachedArray array, ArchivedI
     co_return co_await RecoverSource(array, chunk, written);
   if (where.size_bytes == 0) co_return Salvage{Remnant(layout, chunk, {}), where.version};
   const auto block = co_await tiers_.FetchBlock(chunk, where);
-  if (!IsLoss(block.code())) UPWELL_CO_TRY(block);
+  const bool hangs =
+      pass_hung && block.code() == Code::kUnavailable && archive_.Hangs(where.object);
+  const bool unreadable = hangs || IsLoss(block.code());
+  if (!unreadable) UPWELL_CO_TRY(block);
   const auto decode = [=] { return Remnant::Decode(layout, chunk, where.version, *block); };
   Result<Remnant> remnant = Error(Code::kNotFound, "there is no block");
   if (block.ok()) remnant = co_await Compute(runtime_, layout->chunk_bytes(), decode);
@@ -108,8 +120,8 @@ Task<Result<Salvager::Salvage>> Salvager::Recover(AttachedArray array, ArchivedI
     co_return Salvage{Remnant(layout, chunk, loaded->image.cells.Plain()), where.version,
                       /*gained=*/!block.ok() || remnant.ok()};
   }
-  if (!IsLoss(loaded.code())) co_return loaded.status();
-  if (IsLoss(block.code())) {
+  if (!hangs && !IsLoss(loaded.code())) co_return loaded.status();
+  if (unreadable) {
     Remnant nothing(layout, chunk, {});
     nothing.LeaveIn(
         {where.version,
@@ -125,7 +137,7 @@ Task<Result<Salvager::Salvage>> Salvager::Recover(AttachedArray array, ArchivedI
   const auto [version, place] = salvage.remnant.base();
   const ArchivedImage below{chunk, version, ObjectName(shard, place.object), place.offset,
                             place.size_bytes};
-  UPWELL_CO_LET(base, co_await Recover(array, below, written));
+  UPWELL_CO_LET(base, co_await Recover(array, below, written, pass_hung));
   salvage.source_failure = base.source_failure;
   salvage.base_failure = base.base_failure;
   co_return co_await Compute(runtime_, layout->chunk_bytes(), [=]() mutable {
@@ -164,6 +176,8 @@ Status Salvager::Explain(const Recipe& recipe, const Salvage& salvage) const {
     return Status(IsLoss(failure.code()) ? Code::kDataLoss : Code::kUnavailable,
                   fmt::format("cannot read {}: {}", cells, failure.message()), failure.cause());
   }
+  if (salvage.base_failure.code() == Code::kUnavailable)
+    return Error(Code::kUnavailable, "cannot read {}: {}", cells, salvage.base_failure.message());
   const BlockPlace& place = salvage.remnant.base().place;
   if (place == kNowhere) {
     return Error(Code::kDataLoss,

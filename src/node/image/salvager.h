@@ -40,12 +40,14 @@ class Salvager {
 
   // Fails if the archive or an unlisted piece is only out of reach, or if the index is lost too.
   Task<Result<Salvage>> Collect(const Recipe& recipe);
+  // Whether `Collect` now does without a base whose object hangs, as it would without a lost one.
+  bool PassesHungObjects() const;
 
   // Reads an archived image or remnant, and fills its holes with the pieces that can be found.
   // `lost` is the log's list for the chunk, of the same instant as the root that has `where`. Only
   // `written` can differ from fill. The array need have no source.
   Task<Result<Salvage>> Reopen(AttachedArray array, ArchivedImage where, Box written,
-                               std::span<const LostPiece> lost);
+                               std::span<const LostPiece> lost, bool pass_hung = false);
 
   // Whether some running node has the piece.
   Task<bool> CanFetch(const LostPiece& piece);
@@ -62,7 +64,8 @@ class Salvager {
   Task<Bytes> Encode(Salvage salvage);
 
  private:
-  Task<Result<Salvage>> Recover(AttachedArray array, ArchivedImage where, Box written);
+  Task<Result<Salvage>> Recover(AttachedArray array, ArchivedImage where, Box written,
+                                bool pass_hung);
   Task<Salvage> RecoverSource(AttachedArray array, ChunkKey chunk, Box written);
   Task<Result<Bytes>> Fetch(const Layout& layout, const LostPiece& piece);
 

@@ -24,11 +24,16 @@ class ReachCheck {
 
  private:
   bool IsWanted() const;
+  std::int64_t OwnBytes() const;
 
   const NodeOptions& options_;
   GuardedArchive& archive_;
   const std::function<bool()> has_trouble_;
   MonotonicTime asked_until_ = MonotonicTime::min();
+  MonotonicTime lacked_at_ = MonotonicTime::min();  // As the committer last said.
+  std::int64_t asked_bytes_ = 0;
+  std::int64_t own_bytes_ = 0;
+  std::int64_t tried_bytes_ = 0;
   std::optional<MonotonicTime> trying_since_;
   // When the first of an unbroken run of trials began.
   std::optional<MonotonicTime> failing_since_;
