@@ -98,7 +98,9 @@ Result<std::string> LocalNodes::Awaited(const ClusterStatus& status) {
     const auto seen = std::ranges::find(status.nodes, node.id, &NodeStatus::id);
     const bool known = seen != status.nodes.end();
     // A drain that was interrupted leaves its node running, until someone asks for it again.
-    const bool runs = known && (seen->state == "up" || seen->state == "draining");
+    // One that has only just registered is up, but its shards have yet to start moving.
+    const bool seated = known && (seen->shards_held > 0 || status.shards < std::ssize(plan_.nodes));
+    const bool runs = known && ((seen->state == "up" && seated) || seen->state == "draining");
     if (known && seen->state == "drained") {
       node.drained = true;
       UPWELL_TRY(Kill({daemon}));

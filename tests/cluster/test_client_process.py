@@ -112,3 +112,17 @@ def test_a_program_may_exit_amid_encrypted_reads(make_cluster, starts_openssl):
         command = [sys.executable, "-c", EXIT_AMID_READS, cluster.address, starts_openssl]
         done = subprocess.run(command, capture_output=True, text=True, timeout=120)
         assert (done.returncode, done.stderr) == (0, "")
+
+
+def test_a_temporary_snapshot_is_never_left_in_doubt(cluster):
+    """Reads take temporary snapshots, and a read is never in doubt."""
+    array = cluster.connect(timeout=2).create_array("a", (4,), "int32")
+    nodes = [name for name in cluster.processes() if name.startswith("node")]
+    for node in nodes:
+        cluster.signal(node, signal.SIGSTOP)
+    try:
+        with pytest.raises(upwell.Unavailable):
+            array.snapshot()
+    finally:
+        for node in nodes:
+            cluster.signal(node, signal.SIGCONT)

@@ -42,8 +42,13 @@ Task<Result<SnapshotInfo>> TakeSnapshot(Client& client, ArrayId array, std::stri
   take.set_group(std::move(group));
   take.set_lasting(lasting);
   take.set_release_key(key);
-  UPWELL_CO_LET(version, co_await CommitEdit(client, std::move(edit), in_doubt));
-  co_return SnapshotInfo{std::move(name), Raw(version), lasting, key};
+  // A temporary one that nobody holds ends by itself, so it is as good as not taken.
+  const Result<Version> version =
+      co_await CommitEdit(client, std::move(edit), lasting ? in_doubt : nullptr);
+  if (!lasting && version.code() == Code::kOutcomeUnknown)
+    co_return Error(Code::kUnavailable, "could not take a snapshot in time; see `upwell status`");
+  UPWELL_CO_TRY(version);
+  co_return SnapshotInfo{std::move(name), Raw(*version), lasting, key};
 }
 
 Task<Status> ReleaseSnapshot(Client& client, SnapshotInfo snapshot, bool* in_doubt) {
