@@ -14,4 +14,8 @@ under way is given up. A shard's second node may fill before its owner, so the h
 **Cost.** While writers wait, the archive gets overwritten versions too, so a flush takes longer. If every commit touches nearly all of
 the dirty chunks, no cut helps, and the wait is still one upload of them all.
 
+**A bug of the fix.** CI found a wait of 16.6 s. A first pack had the archive to itself, so the rate seemed three times as high, and a
+long slice was taken for a short one and never looked at again. Now every slice that could end early is judged each second, by the newest
+rate, and given up if more than 8 s of it are left.
+
 **Test.** `BulkLoad.ThatOverwritesARingSlowsWithoutStopping`.

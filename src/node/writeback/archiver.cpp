@@ -114,7 +114,8 @@ Task<Result<RootWriter::WrittenBack>> Archiver::AddSlice(ShardUpdate& update, co
                   co_await packer_.JobsFor(base.shard, views, written.through, slice.through));
     Task<Status> adding = packer_.AddImages(
         update, window_, jobs, std::max(slice.first, written.through), written.lost_bases);
-    if (stalls && !cut) adding = UnlessWritersWait(std::move(adding));
+    if (slice.early_end != Version{} && !cut)
+      adding = UnlessItStalls(std::move(adding), slice.bytes);
     UPWELL_CO_TRY(co_await adding);
     written.through = slice.through;
     for (const ImagePacker::Job& job : jobs) bytes += job.layout->chunk_bytes();
@@ -123,12 +124,15 @@ Task<Result<RootWriter::WrittenBack>> Archiver::AddSlice(ShardUpdate& update, co
   co_return written;
 }
 
-Task<Status> Archiver::UnlessWritersWait(Task<Status> work) const {
+// The rate that a slice was cut for may prove too high, so it is judged again as it goes.
+Task<Status> Archiver::UnlessItStalls(Task<Status> work, std::int64_t bytes) const {
+  const MonotonicTime began = Now();
   Status status;
   Scope working;
   working.Spawn(Into(std::move(work), status));
   while (!co_await working.Join(Now() + options_.upkeep_period)) {
-    if (writers_wait_) co_return Error(Code::kOutdated, "writers need a shorter slice");
+    if (writers_wait_ && bytes > BytesIn(Now() - began + kLongestStall))
+      co_return Error(Code::kOutdated, "writers need a shorter slice");
   }
   co_return status;
 }

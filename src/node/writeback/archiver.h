@@ -43,7 +43,7 @@ class Archiver {
   Task<Status> ArchiveSlice(ShardId shard, std::vector<ReadableView> views);
   Task<Result<RootWriter::WrittenBack>> AddSlice(ShardUpdate& update, const ShardRoot& base,
                                                  const std::vector<ReadableView>& views);
-  Task<Status> UnlessWritersWait(Task<Status> work) const;
+  Task<Status> UnlessItStalls(Task<Status> work, std::int64_t bytes) const;
   std::int64_t BytesIn(Duration time) const;
   std::int64_t SliceBytes() const;
 
