@@ -184,9 +184,11 @@ void Observer::Compare(NodeId node, Subject& subject, bool padded) {
   const bool was_well = subject.finding == pb::Sighting::NONE;
   // It is harder to come back than to stay, or a node at the limit would come and go.
   const Duration limit = padded ? Allowance(subject) : least / (subject.on_trial ? 4 : 1);
-  if (subject.delay)
-    Find(subject,
-         IsOutdone(node) && subject.delay >= limit ? pb::Sighting::LATE : pb::Sighting::NONE);
+  const bool is_late = IsOutdone(node) && subject.delay >= limit;
+  // A probe often misses a node that runs in fits and starts. Where it has no third observer, both
+  // must agree, so one prompt answer does not clear it.
+  const bool was_late = std::exchange(subject.was_late, is_late) && subjects_.size() < kObservers;
+  if (subject.delay) Find(subject, is_late || was_late ? pb::Sighting::LATE : pb::Sighting::NONE);
   const bool is_well = subject.finding == pb::Sighting::NONE;
   const bool spot_check = !padded && Now() >= next_spot_check_ && IsOutdone(node) &&
                           subject.delay >= least / kLeastLatenessPerTimeout;

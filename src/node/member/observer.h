@@ -46,7 +46,8 @@ class Observer {
     std::optional<Duration> delay = {};   // Of this round's answer.
     Duration quickest = Duration::max();  // Of its answers to small probes.
     bool on_trial = false;
-    bool busy = false;  // By its own account.
+    bool busy = false;      // By its own account.
+    bool was_late = false;  // At the last probe.
     bool wants_padding = false;
     Scope watching;
   };
