@@ -5,6 +5,7 @@
 
 #include "base/sabotage.h"
 #include "client/catalog/admin.h"
+#include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
 #include "wire/probe_method.h"
@@ -415,6 +416,15 @@ TEST(Quarantine, ClientsCannotEmptyTheCluster) {
   EXPECT_EQ(ClientsComplainOf(3, 8), 2);
 }
 
+TEST(Quarantine, NeedsNoThirdObserver) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    Ward ward(3, false, seed);
+    ward.Starve(*ward.patient);
+    ward.scenario.world.RunFor(4s);
+    EXPECT_EQ(ward.Chart().state, "quarantined") << "seed " << seed;
+  }
+}
+
 TEST(Quarantine, EndsWhenTheNodeIsNeeded) { EXPECT_LT(TheOthersFail(), 5s); }
 
 #ifdef UPWELL_SABOTAGE
@@ -442,6 +452,21 @@ TEST(Sabotage, OfQuarantine) {
   EXPECT_GT(TheOthersFail(), 5s);
 }
 #endif
+
+// The sick node stays a member, since it is needed for reads.
+TEST(TwoMachines, TakeEditsWhileOneDiskIsDeadOrHung) {
+  for (const SimDisk::Conditions& sick :
+       {SimDisk::Conditions{.write_error_chance = 1}, SimDisk::Conditions{.latency = {1h, 1h}}}) {
+    for (const std::size_t index : {0, 1}) {
+      Scenario scenario(Scenario::Nodes(2));
+      scenario.cluster.machines[index].disk.conditions = sick;
+      scenario.world.RunFor(15s);
+      const Transaction edit{
+          .edits = {edit::SetAttributes{.array = scenario.array.id, .set = {{"title", "1"}}}}};
+      EXPECT_EQ(scenario.world.Run(Commit(scenario.testbed.client, edit)).status().message(), "");
+    }
+  }
+}
 
 }  // namespace
 }  // namespace upwell::sim

@@ -22,6 +22,8 @@ constexpr std::int64_t kStampSlot = kUnsyncedSlot + 1;
 constexpr Duration kGapBetweenSyncs = 100ms;
 constexpr Duration kGapBetweenWrites = 2ms;
 constexpr Duration kNoteTimeout = 10s;
+// A disk that has failed or hung for this long counts as a machine that is down.
+constexpr Duration kStuckAfter = kNoteTimeout / 2;
 
 struct StoredPlace {
   std::uint64_t checksum;
@@ -149,9 +151,13 @@ Task<> LogBookmark::Follow(Track& track) {
       place.node = Raw(self->second.node);
       place.member = Raw(self->first);
     }
+    track.trying_since = std::min(track.trying_since, Now());
     // The journal reports a disk that fails.
     const bool failing = !(co_await (this->*track.save)(place)).ok();
-    if (!failing) track.saved_batch = place.batch;
+    if (!failing) {
+      track.saved_batch = place.batch;
+      track.trying_since = kNever;
+    }
     track.tried.NotifyAll();
     if (failing) {
       co_await Sleep(kGapBetweenSyncs);
@@ -186,6 +192,8 @@ bool LogBookmark::AreApart(MemberId a, MemberId b, bool by_machine) const {
   return !by_machine || !state.ShareMachine(state.members.at(a).node, state.members.at(b).node);
 }
 
+bool LogBookmark::IsStuck() const { return synced_.trying_since < Now() - kStuckAfter; }
+
 bool LogBookmark::IsNoted(std::uint64_t batch) {
   const LogState& state = log_.state();
   std::erase_if(helpers_, [&](const auto& helper) {
@@ -202,8 +210,13 @@ bool LogBookmark::IsNoted(std::uint64_t batch) {
   const bool by_machine = SpansMachines(state);
   const auto is_apart = [&](MemberId other) { return AreApart(noted.back(), other, by_machine); };
   if (std::ranges::any_of(noted, is_apart)) return true;
+  const auto is_stuck = [&](MemberId member) {
+    if (member == log_.self()) return IsStuck();
+    const auto helper = helpers_.find(member);
+    return helper != helpers_.end() && helper->second.refused_batch >= batch;
+  };
   return std::ranges::none_of(state.members, [&](const auto& member) {
-    return state.InGoodStanding(member.first) && is_apart(member.first);
+    return state.InGoodStanding(member.first) && is_apart(member.first) && !is_stuck(member.first);
   });
 }
 
@@ -225,7 +238,8 @@ void LogBookmark::AskHelpers(std::uint64_t batch, std::size_t count) {
   members.resize(count);
   for (const MemberId member : members) {
     Helper& helper = helpers_[member];
-    if (helper.noted_batch < batch && !std::exchange(helper.asked, true))
+    if (std::max(helper.noted_batch, helper.refused_batch) < batch &&
+        !std::exchange(helper.asked, true))
       asking_.Spawn(Ask(member));
   }
 }
@@ -235,16 +249,20 @@ Task<> LogBookmark::Ask(MemberId member) {
   request.set_batch(log_.state().last_batch);
   const auto reply =
       co_await caller_.Call<BookmarkMethod>(log_.AddressOf(member), request, Now() + kNoteTimeout);
-  if (!reply.ok()) co_await Sleep(kGapBetweenSyncs);
-  helpers_[member] = {.noted_batch = reply.ok() ? request.batch() : 0};
+  const bool refused = reply.code() == Code::kIoError;
+  if (!reply.ok() && !refused) co_await Sleep(kGapBetweenSyncs);
+  helpers_[member] = {.noted_batch = reply.ok() ? request.batch() : 0,
+                      .refused_batch = refused ? request.batch() : 0};
   synced_.tried.NotifyAll();
 }
 
 Answered<BookmarkMethod> LogBookmark::Note(const pb::BookmarkRequest& request) {
   Hurry(request.batch());
   for (const MonotonicTime end = Now() + kNoteTimeout; synced_.saved_batch < request.batch();) {
-    if (!co_await synced_.tried.Wait(end))
+    if (IsStuck()) co_return Error(Code::kIoError, "its disk has failed or hangs");
+    if (Now() >= end)
       co_return Error(Code::kUnavailable, "its disk has not noted batch {}", request.batch());
+    co_await synced_.tried.Wait(Now() + kGapBetweenSyncs);
   }
   co_return Answer<pb::Empty>{};
 }

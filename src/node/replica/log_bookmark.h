@@ -53,8 +53,8 @@ class LogBookmark {
   Task<> Run();
 
   // Waits until the log's present end is in synced bookmarks on two machines, or on two nodes if
-  // the cluster has one machine. If only one is up, that will do. It asks one more member whenever
-  // `patience` runs out.
+  // the cluster has one machine. If only one is up with a disk that works, that will do. It asks
+  // one more member whenever `patience` runs out.
   Task<> AwaitSynced(Duration patience);
   Answered<BookmarkMethod> Note(const pb::BookmarkRequest& request);
 
@@ -65,6 +65,7 @@ class LogBookmark {
     Duration gap;  // Between saves that nobody waits for.
     std::uint64_t saved_batch = 0;
     std::uint64_t awaited_batch = 0;
+    MonotonicTime trying_since = kNever;  // Without success.
     Signal awaited = {};
     Signal tried = {};
   };
@@ -72,11 +73,13 @@ class LogBookmark {
   // What a member has been asked to note.
   struct Helper {
     std::uint64_t noted_batch = 0;
+    std::uint64_t refused_batch = 0;  // Since its disk is stuck.
     bool asked = false;
   };
 
   bool IsOfThisLog() const;
   bool AreApart(MemberId a, MemberId b, bool by_machine) const;
+  bool IsStuck() const;
   bool IsNoted(std::uint64_t batch);
   void AskHelpers(std::uint64_t batch, std::size_t count);
   Task<> Ask(MemberId member);
