@@ -94,6 +94,9 @@ class GroupSteps {
  private:
   friend class Cluster;
 
+  // For the inner groups that `growing` has left out, to which another part may give the steps.
+  void PublishIfGrown(const GroupSteps& growing, const Range& steps,
+                      Transaction& transaction) const;
   Result<Range> AppendToAll(const Cluster& cluster, const NewSteps& steps,
                             Transaction& transaction) const;
   // The arrays that decide whether a step is published.

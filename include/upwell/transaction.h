@@ -57,6 +57,8 @@ struct Publish {
   std::int64_t step = 0;
   std::int64_t count = 1;
   bool if_written = false;  // Leaves out those that neither this commit nor an earlier has written.
+  bool if_grown =
+      false;  // Does nothing unless some part of this commit gives the array those steps.
 };
 // Made by `GroupSteps::Append`. Fails if one of steps start..stop-1 is published. Otherwise they
 // are withdrawn no longer.

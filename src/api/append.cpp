@@ -422,7 +422,10 @@ Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,
   std::set<std::uint64_t> given;
   for (const auto& [array, cells] : steps.cells) given.insert(array);
   for (const BoxWrite& write : transaction.writes) given.insert(write.array);
-  return Growing(given).AppendToAll(cluster, steps, transaction);
+  const GroupSteps growing = Growing(given);
+  UPWELL_LET(added, growing.AppendToAll(cluster, steps, transaction));
+  if (steps.publish) PublishIfGrown(growing, added, transaction);
+  return added;
 }
 
 Result<Range> GroupSteps::AppendToAll(const Cluster& cluster, const NewSteps& steps,

@@ -254,8 +254,20 @@ void GroupSteps::Grow(std::int64_t length, Transaction& transaction) const {
 }
 
 void GroupSteps::Publish(std::int64_t step, Transaction& transaction) const {
-  for (const ArrayInfo& array : ordered_) {
+  const GroupSteps growing = Growing({});
+  for (const ArrayInfo& array : growing.ordered_) {
     transaction.edits.emplace_back(edit::Publish{array.id, step, 1, Follows(array)});
+  }
+  if (step < kMaxExtent) PublishIfGrown(growing, {step, step + 1}, transaction);
+}
+
+void GroupSteps::PublishIfGrown(const GroupSteps& growing, const Range& steps,
+                                Transaction& transaction) const {
+  if (growing.ordered_.size() == ordered_.size() || steps.count() == 0) return;
+  for (const ArrayInfo& array : ordered_) {
+    if (std::ranges::count(growing.ordered_, array.id, &ArrayInfo::id) > 0) continue;
+    transaction.edits.emplace_back(edit::Publish{
+        .array = array.id, .step = steps.start, .count = steps.count(), .if_grown = true});
   }
 }
 

@@ -1,6 +1,7 @@
 #include "api/joining.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "api/dates.h"
@@ -111,10 +112,12 @@ class Exempter {
       : cluster_(cluster), transaction_(transaction) {}
 
   Status NoteRename(const edit::Rename& rename) {
-    UPWELL_LET(window, WindowAround(cluster_, rename.to));
-    if (!window) return {};
+    if (ParentOf(PlainName(rename.to)).empty()) return {};
     const auto moved = cluster_.List(rename.from);
     if (!moved.ok()) return IsOutOfSight(moved.status()) ? Status() : moved.status();
+    UPWELL_TRY(PartMovedGroups(*moved, PlainName(rename.to)));
+    UPWELL_LET(window, WindowAround(cluster_, rename.to));
+    if (!window) return {};
     UPWELL_LET(around, cluster_.List(window->owner));
     const GroupSteps steps = GroupSteps::Along(*moved, window->dim);
     const GroupSteps members = GroupSteps::Along(around, window->dim);
@@ -155,14 +158,17 @@ class Exempter {
   std::set<std::uint64_t> parted;  // The arrays of inner groups whose steps are their own.
 
  private:
-  Result<bool> Differ(const ArrayInfo* one, const ArrayInfo* another) const {
+  // Gives `in_doubt` if no dates can be compared.
+  Result<bool> Differ(const ArrayInfo* one, const ArrayInfo* another, bool in_doubt = false) const {
     for (std::int64_t step = 0; one != nullptr && another != nullptr && step < kTellingSteps;
          ++step) {
       UPWELL_LET(date, DateOfStep(cluster_, *one, step, transaction_));
       UPWELL_LET(other, DateOfStep(cluster_, *another, step, transaction_));
-      if (!date.empty() && !other.empty() && date != other) return true;
+      if (date.empty() || other.empty()) continue;
+      if (date != other) return true;
+      in_doubt = false;
     }
-    return false;
+    return in_doubt;
   }
 
   // Gives the group a window of its own, which keeps all.
@@ -192,6 +198,47 @@ class Exempter {
     return {};
   }
 
+  // The nearest group above the name that has the dimension, with only what is directly in it.
+  Result<GroupSteps> StepsAbove(const std::string& name, const std::string& dim) {
+    for (std::string group = ParentOf(name); !group.empty(); group = ParentOf(group)) {
+      if (!above_.contains(group)) {
+        const auto listing = cluster_.List(group, nullptr, 1);
+        if (!IsOutOfSight(listing.status())) UPWELL_TRY(listing);
+        above_[group] = listing.ok() ? *listing : Listing();
+      }
+      GroupSteps steps = GroupSteps::Along(above_[group], dim);
+      if (!steps.ordered().empty()) return steps;
+    }
+    return GroupSteps::Along({}, dim);
+  }
+
+  // A group that moves in below a run shares its steps only if it has its dates.
+  Status PartMovedGroups(const Listing& moved, const std::string& to) {
+    std::set<std::pair<std::string, std::string>> dims;  // With their groups.
+    for (const ArrayInfo& array : moved.arrays)
+      dims.emplace(ParentOf(array.spec.name), array.spec.order);
+    for (const ArrayInfo& own : moved.arrays) {
+      const std::string& dim = own.spec.order;
+      const std::string group = ParentOf(own.spec.name);
+      if (own.spec.name != group + "/" + dim || own.spec.dims.size() != 1) continue;
+      bool stays = !moved.group_ids.contains(group) || moved.group_ids.at(group) == 0;
+      for (std::string above = ParentOf(group); !above.empty(); above = ParentOf(above))
+        stays = stays || dims.contains({above, dim});
+      if (stays) continue;
+      UPWELL_LET(steps, StepsAbove(to, dim));
+      if (steps.ordered().empty()) continue;
+      const ArrayInfo* outer = OwnCoordinate(steps, ParentOf(steps.ordered().front().spec.name));
+      UPWELL_LET(differs, Differ(&own, outer, steps.latest() || !steps.withdrawn().empty()));
+      if (differs) MarkOwnSteps({group, moved.group_ids.at(group)}, dim);
+    }
+    return {};
+  }
+
+  void MarkOwnSteps(const Reference& group, const std::string& dim) {
+    edits.emplace_back(
+        edit::SetAttributes{.group = group.Text(), .set = {{OwnStepsKey(dim), "true"}}});
+  }
+
   // The log sees for itself where lengths differ. Groups that grow in this commit grow together.
   Status PartInnerGroups(const std::set<std::uint64_t>& ids, const ArrayInfo& first) {
     const std::string& dim = first.spec.order;
@@ -217,8 +264,7 @@ class Exempter {
       if (inner == listing->name || id == 0) continue;
       UPWELL_LET(differs, Differ(OwnCoordinate(steps, inner), OwnCoordinate(steps, listing->name)));
       if (!differs) continue;
-      edits.emplace_back(edit::SetAttributes{.group = Reference{inner, id}.Text(),
-                                             .set = {{OwnStepsKey(dim), "true"}}});
+      MarkOwnSteps({inner, id}, dim);
       for (const ArrayInfo& array : steps.ordered()) {
         if (!IsWithin(array.spec.name, inner)) continue;
         parted.insert(array.id);
@@ -238,6 +284,7 @@ class Exempter {
 
   const Cluster& cluster_;
   const Transaction& transaction_;
+  std::map<std::string, Listing> above_;
 };
 
 bool IsRename(const Edit& edit) { return std::holds_alternative<edit::Rename>(edit); }

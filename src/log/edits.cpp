@@ -104,6 +104,11 @@ class Editor {
   }
 
   Result<EditedCatalog> Finish() && {
+    for (const pb::Edit::Steps& steps : awaiting_growth_) {
+      const auto array = catalog_.Find(ArrayId{steps.array()});
+      if (array && array->spec.shape[array->layout->order_dim] >= steps.stop())
+        UPWELL_TRY(Mark(steps, &ArrayEntry::published));
+    }
     for (const auto& growth : GrowthOfLateArrays(state_, catalog_, edited_arrays_))
       UPWELL_TRY(Resize(growth));
     if (adds_passing_snapshot_ || change_.edits(0).has_take_snapshot()) {
@@ -187,7 +192,10 @@ class Editor {
         result_.frees_data = true;
         return Mark(edit.drop(), &ArrayEntry::dropped);
       case pb::Edit::kPublish:
-        return Mark(edit.publish(), &ArrayEntry::published);
+        if (!edit.publish().if_grown() || state_.level < Level::kRelease04)
+          return Mark(edit.publish(), &ArrayEntry::published);
+        awaiting_growth_.push_back(edit.publish());
+        return {};
       case pb::Edit::kUnpublish:
         return Unpublish(edit.unpublish());
       case pb::Edit::kTake:
@@ -626,6 +634,7 @@ class Editor {
   const Rights& rights_;
   EditedCatalog result_;
   Catalog& catalog_;
+  std::vector<pb::Edit::Steps> awaiting_growth_;
   std::set<ArrayId> edited_arrays_;
   std::set<ArrayId> published_;
   std::set<std::string> begun_;  // As `ExpiredCycles` takes them.

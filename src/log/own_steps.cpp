@@ -20,15 +20,20 @@ std::string NearestGroupWith(const Catalog& catalog, const std::string& inner,
 bool HaveParted(const Catalog& before, const Catalog& after, const std::string& inner,
                 const std::string& dim) {
   const StepsInGroup own = StepsIn(after, inner, dim);
-  if (!own.length || own.is_marked) return false;
+  if (!own.length) return false;
+  if (own.is_marked) return !StepsIn(before, inner, dim).is_marked;  // By a client, or by a move.
   const std::string outer = NearestGroupWith(after, inner, dim);
   if (outer.empty()) return false;
-  if (after.LengthIn(outer, dim) != own.length) return true;
+  const std::int64_t lead = *own.length - *after.LengthIn(outer, dim);
   const std::string name = inner + "/" + dim;
   const ArrayId* coordinate = after.names.Get(name);
-  if (coordinate == nullptr) return false;
+  // The outer labels are its own, so it must not be lost to a restart just because it commits
+  // apart.
+  if (coordinate == nullptr) return lead > (before.LengthIn(inner, dim) ? 1 : 0);
+  if (lead != 0) return true;
   const auto old = before.Find(*coordinate);
   const bool had_inner = old && old->spec.name == name;
+  if (old && !had_inner) return false;  // The client that moves it has compared the dates.
   const bool had_outer = before.LengthIn(outer, dim) &&
                          GroupIdIn(*before.groups.at(outer)) == GroupIdIn(*after.groups.at(outer));
   return had_inner != had_outer &&

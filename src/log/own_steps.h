@@ -31,8 +31,9 @@ StepsInGroup StepsIn(const Catalog& catalog, const std::string& group, const std
 
 // The groups, each with a dimension, whose steps a commit has shown to be their own. Beside the
 // nearest group above that has the dimension, such a group
-// - has another length when either gets an array or publishes a step, or
-// - has a coordinate of its own, and meets that group after either has published a step.
+// - has a coordinate, and another length when either gets an array or publishes a step,
+// - has a coordinate, and one of the two is made beside the other after a step was published, or
+// - has none, and is made with more steps than that group, or gets two steps ahead of it.
 std::set<std::pair<std::string, std::string>> PartingGroups(const Catalog& before,
                                                             const Catalog& after,
                                                             const std::set<ArrayId>& edited);

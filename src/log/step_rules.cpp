@@ -73,14 +73,34 @@ bool OnlyLabelsRun(const Catalog& catalog, const std::string& group, const std::
   return answer->second = AreAllLabels(catalog, running);
 }
 
+// A tree's root may hold nothing but the times. If they grow, they were not stored ahead.
+bool RunsInInnerGroups(const Catalog& catalog, const std::string& group, const std::string& dim,
+                       LabelsAhead& known) {
+  const ArrayId* coordinate = catalog.names.Get(group + "/" + dim);
+  if (coordinate == nullptr || catalog.Find(*coordinate)->first_grown == Version{}) return false;
+  const auto [is_ahead, is_new] = known.try_emplace({group + "/", dim});
+  if (!is_new) return !is_ahead->second;
+  const auto steps_in = [&](const std::string& inner) { return StepsIn(catalog, inner, dim); };
+  is_ahead->second = catalog.ForEachBelow(group, nullptr, std::nullopt, [&](const NamedEntry& one) {
+    const std::optional<std::int64_t> length = catalog.LengthIn(one.name, dim);
+    return !one.group || one.name == group || !length ||
+           !catalog.IsRunning(one.name, dim, *length) ||
+           !SharesSteps(one.name + "/" + dim, *length, group, steps_in) ||
+           OnlyLabelsRun(catalog, one.name, dim, known);
+  });
+  return !is_ahead->second;
+}
+
 // A mask's rows are published too, so only time counts of the dimensions that do not order it.
 bool SharesRunningSteps(const Catalog& catalog, const std::string& group, const ArraySpec& spec,
                         LabelsAhead& known) {
   for (std::size_t axis = 0; axis < spec.dims.size(); ++axis) {
     const std::string& dim = spec.dims[axis];
-    if ((dim == spec.order || absl::StrContains(absl::AsciiStrToLower(dim), "time")) &&
-        catalog.IsRunning(group, dim, spec.shape[axis]) &&
-        !OnlyLabelsRun(catalog, group, dim, known)) {
+    if (dim != spec.order && !absl::StrContains(absl::AsciiStrToLower(dim), "time")) continue;
+    if ((catalog.IsRunning(group, dim, spec.shape[axis]) &&
+         !OnlyLabelsRun(catalog, group, dim, known)) ||
+        (catalog.LengthIn(group, dim) == spec.shape[axis] &&
+         RunsInInnerGroups(catalog, group, dim, known))) {
       return true;
     }
   }

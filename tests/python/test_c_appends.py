@@ -14,7 +14,7 @@ from test_steps import new_run
 def append(store):
     """Writes the other times, by path, only after it has asked for the append."""
 
-    def append(run, step, time, others=()):
+    def append(run, step, time, others=(), tickets=()):
         change = client._make("transaction_begin", client.cluster)
         cleanup.callback(client._library.upwell_transaction_close, change)
         group = client.open_group(run.name, cleanup)
@@ -23,6 +23,8 @@ def append(store):
             array, box = client.open_array(f"{run.name}/{path}", cleanup), _Box(1, (step,), (1,))
             cell = np.int64(label).tobytes(), ctypes.c_size_t(8)
             client.call("transaction_write", change, array, ctypes.byref(box), "int64", *cell)
+        for ticket in tickets:
+            client.call("transaction_add_tickets", change, ticket, ctypes.c_size_t(len(ticket)))
         client.call("transaction_commit", change)
 
     with contextlib.closing(CClient(store.address)) as client, contextlib.ExitStack() as cleanup:
@@ -52,6 +54,17 @@ def test_a_nest_needs_a_new_time_and_does_not_grow_alone(store, name, append):
         append(nest, 1, 12)
     append(run, 1, 12, {"nest/time": 12})
     assert (nest["time"][:].tolist(), nest.latest()) == ([6, 12], 1)
+
+
+def test_a_nest_that_another_part_begins_has_its_first_step_published(store, name, append):
+    run = new_run(store, name, ())
+    nest = new_run(run, "nest", ())
+    with store.prepare() as part:
+        for array in (nest["time"], nest["sst"]):
+            part.resize(array, time=1)
+            part.write(array, 0, 6)
+    append(run, 0, 6, tickets=[part.ticket])
+    assert (run.latest(), nest.latest()) == (0, 0)
 
 
 def test_a_time_under_another_name_relabels_its_step(store, name, append):

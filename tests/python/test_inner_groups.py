@@ -93,6 +93,52 @@ def test_an_empty_inner_group_with_its_own_times_does_not_stop_the_run(store, na
     assert (run["sst"].shape[0], normals["sst"].shape[0]) == (1, 0)
 
 
+def test_a_first_step_is_added_and_published_at_once_beside_an_empty_inner_group(store, name):
+    run = new_run(store, name, ())
+    normals = by_hand(run, 0)
+    with store.transaction() as change:
+        change.resize(run, time={"time": [0]})
+        change.publish(run, 0)
+    assert (run.latest(), normals.sizes["time"]) == (0, 0)
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["after", "before"])
+def test_a_nest_without_times_restarts_with_its_run_though_it_commits_apart(store, name, order):
+    run = new_run(store, name, ())
+    nest = store.create_array(f"{name}/nest/sst", (0, 4), "f4", dims=("time", "x"))
+    for step in range(3):
+        for arrays in [(run["time"], run["sst"]), (nest,)][::order]:
+            with store.transaction() as change:
+                for array in arrays:
+                    change.resize(array, time=step + 1)
+                    change.write(array, step, 6 * step)
+                    change.publish(array, step)
+    run.unpublish(2)
+    run.resize(time={"time": [9]})
+    assert nest.latest() == 1 and np.isnan(nest[2]).all()
+
+
+def test_an_inner_group_that_is_stored_with_its_runs_dates_restarts_with_it(store, name, url):
+    times = np.datetime64("2027-01-06", "s") + np.arange(MONTHS).astype("m8[h]")
+    data = xr.Dataset({"sst": (("time", "x"), CELLS)}, {"time": times})
+    upwell.to_upwell(data, url)
+    upwell.to_upwell(data, store.url(f"{name}/diag"))
+    store[name].unpublish(2)
+    step = data.isel(time=[2]) + 100
+    upwell.to_upwell(xr.DataTree.from_dict({"/": step, "diag": step}), url, append_dim="time")
+    assert xr.open_datatree(url, published=True).diag.sst.values[:, 0].tolist() == [0, 4, 108]
+
+
+def test_a_variable_is_late_in_a_tree_that_has_only_times_in_its_root(store, name):
+    run = store.create_group(name)
+    run.create_array("time", 0, "i8", dims="time")
+    store.create_array(f"{name}/ocean/sst", (0, 4), "f4", dims=("time", "x"))
+    run.append({"time": 0, "ocean/sst": CELLS[0]})
+    store.create_array(f"{name}/post/diag", (1, 4), "f4", dims=("time", "x"))
+    run.append({"time": 6, "ocean/sst": CELLS[1]})
+    assert (run.latest(), run["post/diag"].shape) == (1, (2, 4))
+
+
 def preallocated(parent, name):
     run = new_run(parent, name, ())
     run.resize(time={"time": range(MONTHS)})

@@ -96,7 +96,22 @@ Status EncodeEdit(const edit::Publish& edit, pb::Edit& out) {
   }
   EncodeSteps(edit.array, edit.step, stop, *out.mutable_publish());
   out.mutable_publish()->set_if_written(edit.if_written);
+  out.mutable_publish()->set_if_grown(edit.if_grown);
   return {};
+}
+
+bool AwaitsGrowth(const Edit& edit) {
+  const auto* publish = std::get_if<edit::Publish>(&edit);
+  return publish != nullptr && publish->if_grown;
+}
+
+bool MayGrow(const Transaction& transaction, Goal goal, std::uint64_t array) {
+  const auto resizes = [array](const Edit& edit) {
+    const auto* resize = std::get_if<edit::Resize>(&edit);
+    return resize != nullptr && resize->array == array;
+  };
+  return goal == Goal::kPrepare || !transaction.tickets.empty() ||
+         std::ranges::any_of(transaction.edits, resizes);
 }
 
 Status EncodeEdit(const edit::Take& edit, pb::Edit& out) {
@@ -302,7 +317,8 @@ Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transa
   PlannedChange change;
   const auto is_take = [](const Edit& edit) { return std::holds_alternative<edit::Take>(edit); };
   const auto lacks_takes = [&] { return client.view().map()->level() < Level::kRelease04; };
-  if (lacks_takes() && std::ranges::any_of(transaction.edits, is_take))
+  const auto is_new = [&](const Edit& edit) { return is_take(edit) || AwaitsGrowth(edit); };
+  if (lacks_takes() && std::ranges::any_of(transaction.edits, is_new))
     std::ignore = co_await client.RefreshMap();
   if (std::ranges::any_of(transaction.edits, CreatesRounded)) {
     // An older level would create the array, and forget its setting.
@@ -312,8 +328,11 @@ Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transa
   }
   for (const Edit& edit : transaction.edits) {
     if (is_take(edit) && lacks_takes()) continue;  // Until then, publishing does its work.
+    const bool is_early = AwaitsGrowth(edit) && lacks_takes();
+    if (is_early && !MayGrow(transaction, goal, std::get<edit::Publish>(edit).array)) continue;
     pb::Edit& out = *change.message.add_edits();
     UPWELL_CO_TRY(std::visit([&](const auto& kind) { return EncodeEdit(kind, out); }, edit));
+    if (is_early) out.mutable_publish()->clear_if_grown();
   }
   std::map<ArrayId, std::vector<const BoxWrite*>> writes;
   for (const BoxWrite& write : transaction.writes) writes[ArrayId{write.array}].push_back(&write);
