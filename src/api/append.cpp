@@ -394,21 +394,6 @@ class AppendPlanner {
   std::int64_t next_ = 0;  // The first of the withdrawn steps at the end, or else the end.
 };
 
-// The coordinates that date the steps, if no index does.
-std::set<std::string> OtherTimes(const std::vector<ArrayInfo>& arrays, const std::string& dim) {
-  std::set<std::string> times;
-  for (const ArrayInfo& array : arrays) {
-    if (IsCoordinate(array.spec, dim) && HoldsTimes(array.spec)) return {};
-    if (IsOtherTime(array.spec, dim)) times.insert(array.spec.name);
-  }
-  if (times.empty()) return {};
-  DatasetSpec dataset;
-  for (const ArrayInfo& array : arrays) dataset.arrays.push_back(array.spec);
-  const auto labels = LabelledArrays(dataset);
-  std::erase_if(times, [&](const std::string& name) { return !labels.contains(name); });
-  return times;
-}
-
 }  // namespace
 
 std::vector<ArrayInfo> GroupSteps::arrays() const {

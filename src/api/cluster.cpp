@@ -164,7 +164,8 @@ Result<Listing> Cluster::List(const std::string& name, const Snapshot* snapshot,
 }
 
 Result<std::string> Cluster::Prepare(const Transaction& transaction) const {
-  return state_->Run(PrepareChecked, *state_->named_labels, transaction);
+  UPWELL_LET(exempting, ExemptOtherDates(state_, transaction));
+  return state_->Run(PrepareChecked, *state_->named_labels, exempting ? *exempting : transaction);
 }
 
 Result<std::chrono::milliseconds> Cluster::HoldParts(std::chrono::milliseconds age) const {
@@ -175,7 +176,7 @@ Result<std::chrono::milliseconds> Cluster::HoldParts(std::chrono::milliseconds a
 Status Cluster::Commit(const Transaction& transaction) const {
   if (transaction.share && MustMeet(*transaction.share))
     return Commit(WithRunOfProcess(transaction));
-  UPWELL_LET(exempting, ExemptOtherDates(*this, transaction));
+  UPWELL_LET(exempting, ExemptOtherDates(state_, transaction));
   // Later it is no mere move.
   if (exempting) UPWELL_TRY(state_->Run(CheckMoveKeepsLabels, transaction));
   UPWELL_TRY(state_->RunChange(CommitForStatus, *state_->named_labels,

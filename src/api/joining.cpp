@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "api/cluster_state.h"
 #include "api/dates.h"
 #include "api/step_labels.h"
 #include "base/range_set.h"
@@ -54,6 +55,32 @@ const ArrayInfo* OwnCoordinate(const GroupSteps& steps, const std::string& group
   return found == steps.ordered().end() ? nullptr : &*found;
 }
 
+// The array directly in the group that dates its steps, under the dimension's name or another.
+std::optional<ArrayInfo> DatesOf(const std::vector<ArrayInfo>& arrays, const std::string& group,
+                                 const std::string& dim) {
+  std::vector<ArrayInfo> own;
+  for (const ArrayInfo& array : arrays) {
+    if (array.spec.order == dim && ParentOf(array.spec.name) == group) own.push_back(array);
+  }
+  const std::set<std::string> times = OtherTimes(own, dim);
+  const std::string name = times.empty() ? group + "/" + dim : *times.begin();
+  for (const ArrayInfo& array : own) {
+    if (array.spec.name == name && array.spec.dims.size() == 1) return array;
+  }
+  return std::nullopt;
+}
+
+const ArrayInfo* OrNull(const std::optional<ArrayInfo>& array) { return array ? &*array : nullptr; }
+
+bool HoldsDates(const ArraySpec& spec) {
+  return IsCoordinate(spec, spec.order) || IsOtherTime(spec, spec.order);
+}
+
+bool LacksFirstDates(const ArrayInfo& dates) {
+  return dates.spec.shape[0] < kTellingSteps ||
+         RangeSet::Of(dates.unwritten).Touches({0, kTellingSteps});
+}
+
 // As the transaction leaves it. Empty if the step has no date yet.
 Result<std::string> DateOfStep(const Cluster& cluster, const ArrayInfo& coordinate,
                                std::int64_t step, const Transaction& transaction) {
@@ -82,19 +109,17 @@ Result<std::string> DateOfStep(const Cluster& cluster, const ArrayInfo& coordina
 }
 
 // The longest coordinate of the series that the window frees, apart from `newcomer`.
-const ArrayInfo* LeadingCoordinate(const Listing& listing, const GroupSteps& steps,
-                                   const std::string& newcomer) {
-  const ArrayInfo* leading = nullptr;
+std::optional<ArrayInfo> LeadingCoordinate(const Listing& listing, const GroupSteps& steps,
+                                           const std::string& newcomer) {
+  std::optional<ArrayInfo> leading;
   for (const auto& [group, arrays] : steps.Series()) {
     std::string owner = group;
     while (owner != listing.name && !listing.groups.at(owner).contains(kSharedWindowKey))
       owner = ParentOf(owner);
-    const ArrayInfo* own = OwnCoordinate(steps, group);
-    if (own == nullptr || group == newcomer || owner != listing.name ||
-        !arrays.front()->retained_steps) {
+    if (group == newcomer || owner != listing.name || !arrays.front()->retained_steps) continue;
+    if (leading && arrays.front()->spec.shape[arrays.front()->order_dim] <= leading->spec.shape[0])
       continue;
-    }
-    if (leading == nullptr || own->spec.shape[0] > leading->spec.shape[0]) leading = own;
+    if (auto own = DatesOf(listing.arrays, group, steps.dim())) leading = std::move(own);
   }
   return leading;
 }
@@ -106,6 +131,14 @@ bool HasNamesake(const GroupSteps& steps, const std::string& group) {
   });
 }
 
+Edit OwnSteps(const std::string& group, const std::string& dim) {
+  return edit::SetAttributes{.group = group, .set = {{OwnStepsKey(dim), "true"}}};
+}
+
+Edit KeepAll(const std::string& group, const std::string& dim) {
+  return edit::SetAttributes{.group = group, .set = {{kSharedWindowKey, SharedWindow(0, dim)}}};
+}
+
 class Exempter {
  public:
   Exempter(const Cluster& cluster, const Transaction& transaction)
@@ -115,26 +148,66 @@ class Exempter {
     if (ParentOf(PlainName(rename.to)).empty()) return {};
     const auto moved = cluster_.List(rename.from);
     if (!moved.ok()) return IsOutOfSight(moved.status()) ? Status() : moved.status();
+    if (moved->groups.empty()) {
+      for (ArrayInfo array : moved->arrays) {
+        array.spec.name = PlainName(rename.to);
+        arrivals_[ParentOf(rename.to)].push_back(std::move(array));
+      }
+      return {};
+    }
     UPWELL_TRY(PartMovedGroups(*moved, PlainName(rename.to)));
     UPWELL_LET(window, WindowAround(cluster_, rename.to));
     if (!window) return {};
     UPWELL_LET(around, cluster_.List(window->owner));
     const GroupSteps steps = GroupSteps::Along(*moved, window->dim);
     const GroupSteps members = GroupSteps::Along(around, window->dim);
-    for (const auto& [group, arrays] : steps.Series()) {
+    for (const auto& [group, attributes] : moved->groups) {
+      const auto dates = DatesOf(steps.ordered(), group, window->dim);
+      if (!dates) continue;
       // What it replaces has no say.
       const std::string future = PlainName(rename.to) + group.substr(moved->name.size());
-      UPWELL_LET(differs,
-                 Differ(OwnCoordinate(steps, group), LeadingCoordinate(around, members, future)));
+      UPWELL_LET(differs, Differ(&*dates, OrNull(LeadingCoordinate(around, members, future))));
       if (differs) Exempt(*moved, steps, group);
     }
     return {};
   }
 
-  Status NotePublished(const std::set<std::uint64_t>& ids) {
+  // For the arrays that are moved one by one, once all renames have been noted.
+  Status NoteArrivals() {
+    for (auto& [target, arrays] : arrivals_) {
+      const auto there = cluster_.List(target, nullptr, 1);
+      if (!IsOutOfSight(there.status())) UPWELL_TRY(there);
+      const std::string group = there.ok() ? there->name : PlainName(target);
+      for (ArrayInfo& array : arrays) {
+        ArraySpec& spec = array.spec;
+        spec.name = group + spec.name.substr(spec.name.rfind('/'));
+        if (spec.name != group + "/" + spec.order || spec.dims.size() != 1) continue;
+        UPWELL_LET(is_apart, DiffersFromRun(array, group));
+        if (is_apart) last_edits.emplace_back(OwnSteps(target, spec.order));
+      }
+      UPWELL_LET(window, WindowAround(cluster_, arrays.front().spec.name));
+      if (!window || window->owner == group) continue;
+      const auto is_member = [&](const ArrayInfo& array) {
+        return array.retained_steps && array.latest.value_or(-1) + 1 >= kTellingSteps;
+      };
+      if (there.ok() && std::ranges::any_of(there->arrays, is_member)) continue;
+      if (there.ok()) arrays.insert(arrays.end(), there->arrays.begin(), there->arrays.end());
+      const auto dates = DatesOf(arrays, group, window->dim);
+      if (!dates) continue;
+      UPWELL_LET(around, cluster_.List(window->owner));
+      const GroupSteps members = GroupSteps::Along(around, window->dim);
+      UPWELL_LET(differs, Differ(&*dates, OrNull(LeadingCoordinate(around, members, group))));
+      if (differs && there.ok()) Exempt(around, members, group);
+      if (differs && !there.ok()) last_edits.emplace_back(KeepAll(target, window->dim));
+    }
+    return {};
+  }
+
+  // Their first steps are published or, if they hold dates, written.
+  Status NoteFirstSteps(const std::set<std::uint64_t>& ids, bool publishes) {
     const auto first = cluster_.OpenArray(*ids.begin());
     if (!first.ok()) return IsOutOfSight(first.status()) ? Status() : first.status();
-    UPWELL_TRY(PartInnerGroups(ids, *first->info()));
+    if (publishes) UPWELL_TRY(PartInnerGroups(ids, *first->info()));
     UPWELL_LET(window, WindowAround(cluster_, ParentOf(first->info()->spec.name)));
     if (!window) return {};
     UPWELL_LET(around, cluster_.List(window->owner));
@@ -145,16 +218,25 @@ class Exempter {
     const auto is_young = [](const ArrayInfo* array) {
       return array->latest.value_or(-1) + 1 < kTellingSteps;
     };
+    std::set<std::string> beginners;
     for (const auto& [group, arrays] : members.Series()) {
-      if (group != around.name && std::ranges::any_of(arrays, begins) &&
-          std::ranges::all_of(arrays, is_young)) {
-        UPWELL_TRY(CompareBeginner(around, members, group));
+      if (std::ranges::any_of(arrays, begins) && std::ranges::all_of(arrays, is_young))
+        beginners.insert(group);
+    }
+    for (const ArrayInfo& array : members.ordered()) {
+      if (ids.contains(array.id) && HoldsDates(array.spec) && LacksFirstDates(array) &&
+          array.withdrawn.empty() &&
+          array.spec.name.find("/.", around.name.size()) == std::string::npos) {
+        beginners.insert(ParentOf(array.spec.name));
       }
     }
+    beginners.erase(around.name);
+    for (const std::string& group : beginners) UPWELL_TRY(CompareBeginner(around, members, group));
     return {};
   }
 
   std::vector<Edit> edits;
+  std::vector<Edit> last_edits;    // For groups that the transaction itself may make.
   std::set<std::uint64_t> parted;  // The arrays of inner groups whose steps are their own.
 
  private:
@@ -175,20 +257,21 @@ class Exempter {
   void Exempt(const Listing& listing, const GroupSteps& steps, const std::string& group) {
     if (!listing.group_ids.contains(group) || listing.groups.at(group).contains(kSharedWindowKey))
       return;
-    edits.emplace_back(
-        edit::SetAttributes{.group = Reference{group, listing.group_ids.at(group)}.Text(),
-                            .set = {{kSharedWindowKey, SharedWindow(0, steps.dim())}}});
-    const auto series = steps.Series();
-    for (const ArrayInfo* array : series.at(group)) {
-      if (array->retained_steps) edits.emplace_back(edit::Retain{array->id, 0});
+    edits.emplace_back(KeepAll(Reference{group, listing.group_ids.at(group)}.Text(), steps.dim()));
+    for (const auto& [owner, arrays] : steps.Series()) {
+      for (const ArrayInfo* array : arrays) {
+        if (array->retained_steps && (owner == group || ParentOf(array->spec.name) == group))
+          edits.emplace_back(edit::Retain{array->id, 0});
+      }
     }
   }
 
   // Until the window has freed something, it is in doubt which of two series it was meant for.
   Status CompareBeginner(const Listing& around, const GroupSteps& members,
                          const std::string& group) {
-    const ArrayInfo* leading = LeadingCoordinate(around, members, group);
-    UPWELL_LET(differs, Differ(OwnCoordinate(members, group), leading));
+    const auto leading = LeadingCoordinate(around, members, group);
+    const auto dates = DatesOf(members.ordered(), group, members.dim());
+    UPWELL_LET(differs, Differ(OrNull(dates), OrNull(leading)));
     if (!differs) return {};
     const std::string leader = ParentOf(leading->spec.name);
     const bool is_sure = leader == around.name || HasNamesake(members, leader) ||
@@ -225,18 +308,19 @@ class Exempter {
       for (std::string above = ParentOf(group); !above.empty(); above = ParentOf(above))
         stays = stays || dims.contains({above, dim});
       if (stays) continue;
-      UPWELL_LET(steps, StepsAbove(to, dim));
-      if (steps.ordered().empty()) continue;
-      const ArrayInfo* outer = OwnCoordinate(steps, ParentOf(steps.ordered().front().spec.name));
-      UPWELL_LET(differs, Differ(&own, outer, steps.latest() || !steps.withdrawn().empty()));
-      if (differs) MarkOwnSteps({group, moved.group_ids.at(group)}, dim);
+      UPWELL_LET(differs, DiffersFromRun(own, to));
+      if (differs)
+        edits.emplace_back(OwnSteps(Reference{group, moved.group_ids.at(group)}.Text(), dim));
     }
     return {};
   }
 
-  void MarkOwnSteps(const Reference& group, const std::string& dim) {
-    edits.emplace_back(
-        edit::SetAttributes{.group = group.Text(), .set = {{OwnStepsKey(dim), "true"}}});
+  // From the nearest run above `group`. If that has begun, dates that cannot be compared differ.
+  Result<bool> DiffersFromRun(const ArrayInfo& coordinate, const std::string& group) {
+    UPWELL_LET(steps, StepsAbove(group, coordinate.spec.order));
+    if (steps.ordered().empty()) return false;
+    const ArrayInfo* outer = OwnCoordinate(steps, ParentOf(steps.ordered().front().spec.name));
+    return Differ(&coordinate, outer, steps.latest() || !steps.withdrawn().empty());
   }
 
   // The log sees for itself where lengths differ. Groups that grow in this commit grow together.
@@ -264,7 +348,7 @@ class Exempter {
       if (inner == listing->name || id == 0) continue;
       UPWELL_LET(differs, Differ(OwnCoordinate(steps, inner), OwnCoordinate(steps, listing->name)));
       if (!differs) continue;
-      MarkOwnSteps({inner, id}, dim);
+      edits.emplace_back(OwnSteps(Reference{inner, id}.Text(), dim));
       for (const ArrayInfo& array : steps.ordered()) {
         if (!IsWithin(array.spec.name, inner)) continue;
         parted.insert(array.id);
@@ -285,6 +369,7 @@ class Exempter {
   const Cluster& cluster_;
   const Transaction& transaction_;
   std::map<std::string, Listing> above_;
+  std::map<std::string, std::vector<ArrayInfo>> arrivals_;  // By the group that they move into.
 };
 
 bool IsRename(const Edit& edit) { return std::holds_alternative<edit::Rename>(edit); }
@@ -294,27 +379,54 @@ bool PublishesTellingStep(const Edit& edit) {
   return publish != nullptr && publish->step < kTellingSteps;
 }
 
+bool MayWriteFirstDates(const BoxWrite& write) {
+  return write.box.rank() == 1 && write.box[0].start < kTellingSteps && !write.cells.empty();
+}
+
+Task<Result<std::set<std::uint64_t>>> FirstDatesWritten(Client& client,
+                                                        const Transaction& transaction) {
+  std::set<std::uint64_t> arrays;
+  for (const BoxWrite& write : transaction.writes) {
+    const auto known = client.view().FindArray(ArrayId{write.array});
+    if (!MayWriteFirstDates(write)) continue;
+    const auto facts = known ? known->facts() : nullptr;
+    if (!facts || (HoldsDates(facts->info.spec) && LacksFirstDates(facts->info)))
+      arrays.insert(write.array);
+  }
+  co_return arrays;
+}
+
 }  // namespace
 
 bool MayJoinWindow(const Transaction& transaction) {
+  if (transaction.share && std::ranges::any_of(transaction.writes, MayWriteFirstDates)) return true;
   if (transaction.share && transaction.share->rank != 0) return false;
   return std::ranges::any_of(transaction.edits, [](const Edit& edit) {
     return PublishesTellingStep(edit) || IsRename(edit);
   });
 }
 
-Result<std::optional<Transaction>> ExemptOtherDates(const Cluster& cluster,
+Result<std::optional<Transaction>> ExemptOtherDates(const std::shared_ptr<Cluster::State>& state,
                                                     const Transaction& transaction) {
-  if (!MayJoinWindow(transaction)) return std::optional<Transaction>();
+  std::set<std::uint64_t> begun;
+  if (std::ranges::any_of(transaction.writes, MayWriteFirstDates)) {
+    UPWELL_LET(dates, state->Run(FirstDatesWritten, transaction));
+    begun = std::move(dates);
+  }
+  const bool is_other_rank = transaction.share && transaction.share->rank != 0;
+  if (begun.empty() && (is_other_rank || !MayJoinWindow(transaction)))
+    return std::optional<Transaction>();
+  const Cluster cluster(state);
   Exempter exempter(cluster, transaction);
-  std::set<std::uint64_t> published;
   for (const Edit& edit : transaction.edits) {
     if (const auto* rename = std::get_if<edit::Rename>(&edit))
       UPWELL_TRY(exempter.NoteRename(*rename));
-    if (PublishesTellingStep(edit)) published.insert(std::get<edit::Publish>(edit).array);
+    if (PublishesTellingStep(edit)) begun.insert(std::get<edit::Publish>(edit).array);
   }
-  if (!published.empty()) UPWELL_TRY(exempter.NotePublished(published));
-  if (exempter.edits.empty()) return std::optional<Transaction>();
+  const bool publishes = std::ranges::any_of(transaction.edits, PublishesTellingStep);
+  if (!begun.empty()) UPWELL_TRY(exempter.NoteFirstSteps(begun, publishes));
+  UPWELL_TRY(exempter.NoteArrivals());
+  if (exempter.edits.empty() && exempter.last_edits.empty()) return std::optional<Transaction>();
   Transaction exempting = transaction;
   // The step was published for the outer group. A dataset that is being named publishes all of its
   // own.
@@ -325,6 +437,7 @@ Result<std::optional<Transaction>> ExemptOtherDates(const Cluster& cluster,
     });
   }
   exempting.edits.insert(exempting.edits.begin(), exempter.edits.begin(), exempter.edits.end());
+  std::ranges::copy(exempter.last_edits, std::back_inserter(exempting.edits));
   return std::optional(std::move(exempting));
 }
 

@@ -91,6 +91,20 @@ bool IsOtherTime(const ArraySpec& spec, const std::string& dim) {
          HoldsTimes(spec);
 }
 
+std::set<std::string> OtherTimes(const std::vector<ArrayInfo>& arrays, const std::string& dim) {
+  std::set<std::string> times;
+  for (const ArrayInfo& array : arrays) {
+    if (IsCoordinate(array.spec, dim) && HoldsTimes(array.spec)) return {};
+    if (IsOtherTime(array.spec, dim)) times.insert(array.spec.name);
+  }
+  if (times.empty()) return {};
+  DatasetSpec dataset;
+  for (const ArrayInfo& array : arrays) dataset.arrays.push_back(array.spec);
+  const auto labels = LabelledArrays(dataset);
+  std::erase_if(times, [&](const std::string& name) { return !labels.contains(name); });
+  return times;
+}
+
 std::vector<StepLabel> ParseLabels(const ArrayInfo& coordinate, std::span<const std::byte> cells) {
   const Reduction plain{.statistic = Statistic::kCount, .dtype = coordinate.spec.dtype};
   const auto coded = WithCoding({.statistic = Statistic::kCount}, coordinate.spec);

@@ -1,6 +1,7 @@
 // The labels of a series' steps, read from its coordinate, in a form that can be compared.
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <variant>
@@ -24,6 +25,9 @@ bool IsCoordinate(const ArraySpec& spec, const std::string& dim);
 
 // Whether it has one time for each step under another name, as WRF's XTIME has.
 bool IsOtherTime(const ArraySpec& spec, const std::string& dim);
+
+// The coordinates that date the steps, if no index does.
+std::set<std::string> OtherTimes(const std::vector<ArrayInfo>& arrays, const std::string& dim);
 
 // `cells` are some steps of the coordinate.
 std::vector<StepLabel> ParseLabels(const ArrayInfo& coordinate, std::span<const std::byte> cells);

@@ -69,10 +69,13 @@ def test_a_strided_write_counts_only_for_its_own_steps(store, name):
     np.testing.assert_array_equal(kelvin[:, 0], [273, 7, np.nan, 7])
 
 
-def store_at_once(store, name, hours):
+def normals(hours):
     times = np.datetime64("2027-01-06", "s") + np.array(hours, "m8[h]")
-    cells = ("time", "x"), np.ones((len(hours), 4))
-    upwell.to_upwell(xr.Dataset({"sst": cells}, {"time": times}), store.url(name))
+    return xr.Dataset({"sst": (("time", "x"), np.ones((len(hours), 4)))}, {"time": times})
+
+
+def store_at_once(store, name, hours):
+    upwell.to_upwell(normals(hours), store.url(name))
 
 
 def append_at_once(store, name, hours):
@@ -102,3 +105,66 @@ def test_a_cycle_that_restarts_later_does_not_push_a_newer_one_out(store, name):
     assert list(store[name]) == ["2027-01-06", "2027-01-07", "2027-01-08"]
     new_run(store, f"{name}/2027-01-09", (72,))
     assert list(store[name]) == ["2027-01-08", "2027-01-09"]
+
+
+def as_a_tree(store, name, hours):
+    top, _, last = name.rpartition("/")
+    upwell.to_upwell(xr.DataTree.from_dict({last: normals(hours)}), store[top], mode="a")
+
+
+def into_a_group(store, name, hours):
+    upwell.to_upwell(normals(hours), store.create_group(name), mode="a")
+
+
+def times_first(store, name, hours):
+    upwell.to_upwell(normals(hours).drop_vars("sst"), store.url(name))
+    upwell.to_upwell(normals(hours), store.url(name), mode="a")
+
+
+def by_ticket(store, name, hours):
+    group = new_run(store, name, ())
+    with store.prepare() as part:
+        for array, cells in ((group["time"], hours), (group["sst"], 1)):
+            part.resize(array, time=len(hours))
+            part.write(array, np.s_[:], cells)
+    with store.transaction() as change:
+        change.add_tickets([part.ticket])
+        for step in range(len(hours)):
+            change.publish(group, step)
+
+
+def newest_first(store, name, hours):
+    group = new_run(store, name, ())
+    group.resize(time={"time": hours})
+    group["sst"][:] = 1
+    for step in reversed(range(len(hours))):
+        group.publish(step)
+
+
+def without_an_index(store, name, hours):
+    data = normals(hours).rename_vars(time="valid").reset_index("valid")
+    upwell.to_upwell(data, store.url(name))
+
+
+@pytest.mark.parametrize(
+    "join", [as_a_tree, into_a_group, times_first, by_ticket, newest_first, without_an_index]
+)
+@pytest.mark.parametrize("interval", [6, 720])
+def test_a_window_goes_by_the_dates_however_a_group_joins(store, name, join, interval):
+    members = [new_run(store, f"{name}/m{number}") for number in range(2)]
+    store[name].retain(2)
+    join(store, f"{name}/other", [interval * step for step in range(6)])
+    for member in members:
+        add(member, 24)
+    assert store[f"{name}/other/sst"].dropped == ([range(3)] if interval == 6 else [])
+    assert members[0]["sst"].dropped == [range(3)]
+
+
+def test_a_climatology_that_is_moved_into_a_run_of_its_length_keeps_its_steps(store, name):
+    run = new_run(store, name)
+    run.retain(2)
+    store_at_once(store, f"{name}-normals", [720 * step for step in range(4)])
+    store.rename(f"{name}-normals/time", f"{name}/normals/time")
+    run.create_array("normals/sst", (4, 4), "f4", dims=("time", "x"))[:] = 1
+    add(run, 24)
+    assert (run["normals/sst"].shape[0], run["normals/sst"].dropped) == (4, [])
