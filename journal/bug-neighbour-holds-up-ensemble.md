@@ -9,4 +9,12 @@
 **Weighed.** Leaving out children with other dates would also leave out a lagged member, and a wait would then return too early.
 Names do not tell either, since a member may be called `control`. No code was tried.
 
+**Why no rule can tell.** Take `m0` and `m1` with five steps, and a third child with four steps and other dates. If it is a climatology, `latest` should give
+step 4. If it is a lagged control run that has yet to write its fifth step, `latest` must give step 3, since the manual promises to wait for the slowest member.
+Both programs make the same calls, and differ at most in the child's name. The interval between dates does not help: a seasonal ensemble is as monthly as
+its climatology, and a control run may write more often than its members. A window may guess, because in doubt it keeps both. A wait has no safe side
+but to wait: a wrong guess would hand out a step that a member has not written, where today it only times out.
+
+So the program has to say which it means, by storing the climatology inside a member or outside the group that is waited on.
+
 **Test.** `test_a_neighbour_with_other_dates_does_not_hold_up_an_ensemble` in `tests/python/test_inner_groups.py` is expected to fail.

@@ -130,6 +130,17 @@ std::map<std::string, std::vector<ArrayInfo>> EverySeries(Listing rest, const st
     for (const auto& [group, arrays] : steps.Series()) {
       for (const ArrayInfo* array : arrays) all[group].push_back(*array);
     }
+    // Variables that are all ordered otherwise have begun once they have published any row.
+    const bool has_series = !steps.Series().empty();
+    const std::set<std::uint64_t> labels =
+        has_series ? std::set<std::uint64_t>() : LabelsOf(rest, dim);
+    for (ArrayInfo array : steps.arrays()) {
+      if (has_series || labels.contains(array.id)) continue;
+      const std::vector<std::string>& dims = array.spec.dims;
+      array.order_dim = static_cast<int>(std::ranges::find(dims, dim) - dims.begin());
+      if (!array.published.empty()) array.published = {{0, array.spec.shape[array.order_dim]}};
+      all[ParentOf(array.spec.name)].push_back(std::move(array));
+    }
     std::set<std::uint64_t> taken;
     for (const ArrayInfo& array : steps.arrays()) taken.insert(array.id);
     if (taken.empty()) return all;

@@ -236,8 +236,7 @@ class Exempter {
   }
 
   std::vector<Edit> edits;
-  std::vector<Edit> last_edits;    // For groups that the transaction itself may make.
-  std::set<std::uint64_t> parted;  // The arrays of inner groups whose steps are their own.
+  std::vector<Edit> last_edits;  // For groups that the transaction itself may make.
 
  private:
   // Gives `in_doubt` if no dates can be compared.
@@ -345,18 +344,34 @@ class Exempter {
     if (!listing.ok()) return IsOutOfSight(listing.status()) ? Status() : listing.status();
     const GroupSteps steps = GroupSteps::Along(*listing, dim);
     for (const auto& [inner, id] : listing->group_ids) {
-      if (inner == listing->name || id == 0) continue;
+      const auto keeps_pace = [&](const ArrayInfo& array) {
+        return IsWithin(array.spec.name, inner) && IsWrittenStepByStep(array);
+      };
+      if (inner == listing->name || id == 0 || std::ranges::any_of(steps.ordered(), keeps_pace))
+        continue;
       UPWELL_LET(differs, Differ(OwnCoordinate(steps, inner), OwnCoordinate(steps, listing->name)));
       if (!differs) continue;
       edits.emplace_back(OwnSteps(Reference{inner, id}.Text(), dim));
       for (const ArrayInfo& array : steps.ordered()) {
         if (!IsWithin(array.spec.name, inner)) continue;
-        parted.insert(array.id);
         if (array.retained_steps && HasOuterWindow(*listing, array))
           edits.emplace_back(edit::Retain{array.id, 0});
       }
     }
     return {};
+  }
+
+  // As a run's means are, whose dates lie between its own. A climatology is whole or empty.
+  bool IsWrittenStepByStep(const ArrayInfo& array) const {
+    const RangeSet unwritten = RangeSet::Of(array.unwritten);
+    const std::int64_t last = array.spec.shape[array.order_dim] - 1;
+    bool has_begun = !unwritten.Covers(0, 1);
+    for (const BoxWrite& write : transaction_.writes) {
+      if (write.array != array.id || write.box.rank() <= array.order_dim) continue;
+      if (write.box[array.order_dim].stop > last) return false;
+      has_begun = true;
+    }
+    return has_begun && unwritten.Covers(last, last + 1);
   }
 
   static bool HasOuterWindow(const Listing& listing, const ArrayInfo& array) {
@@ -428,14 +443,6 @@ Result<std::optional<Transaction>> ExemptOtherDates(const std::shared_ptr<Cluste
   UPWELL_TRY(exempter.NoteArrivals());
   if (exempter.edits.empty() && exempter.last_edits.empty()) return std::optional<Transaction>();
   Transaction exempting = transaction;
-  // The step was published for the outer group. A dataset that is being named publishes all of its
-  // own.
-  if (std::ranges::none_of(transaction.edits, IsRename)) {
-    std::erase_if(exempting.edits, [&](const Edit& edit) {
-      const auto* publish = std::get_if<edit::Publish>(&edit);
-      return publish != nullptr && publish->count == 1 && exempter.parted.contains(publish->array);
-    });
-  }
   exempting.edits.insert(exempting.edits.begin(), exempter.edits.begin(), exempter.edits.end());
   std::ranges::copy(exempter.last_edits, std::back_inserter(exempting.edits));
   return std::optional(std::move(exempting));

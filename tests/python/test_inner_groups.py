@@ -156,7 +156,7 @@ def test_a_run_of_the_same_length_leaves_other_dates_alone(store, name, make):
         run.publish(step)
     run.unpublish(MONTHS - 1)
     assert run["sst"].dropped == [range(2)]
-    assert_untouched(normals, latest)
+    assert_untouched(normals, latest or 0)  # The first call still covered it.
 
 
 def test_an_inner_group_does_not_hold_up_an_ensemble(store, name):
@@ -230,3 +230,38 @@ def test_a_neighbour_with_other_dates_does_not_hold_up_an_ensemble(store, name):
         new_run(store, f"{name}/m{number}", range(MONTHS + 1))
     by_hand(store[name], 0).append({"time": DAYS, "sst": CELLS})
     assert store[name].latest() == MONTHS
+
+
+@pytest.mark.parametrize("publisher", ["arrays", "groups", "run"])
+def test_means_with_other_dates_that_are_written_with_their_run_are_published(
+    store, name, publisher
+):
+    run = preallocated(store, name)
+    means = run.create_group("means")
+    means.create_array("time", MONTHS, "i8", dims="time", attrs=dict(run["time"].attrs))
+    means.create_array("sst", CELLS.shape, "f4", dims=("time", "x"))
+    targets = {"arrays": [run["sst"], means["sst"]], "groups": [run, means], "run": [run]}
+    for step in range(MONTHS):
+        with store.transaction() as change:
+            change.write(means["time"], step, step + 100)
+            for group in (run, means):
+                change.write(group["sst"], step, step)
+            for target in targets[publisher]:
+                change.publish(target, step)
+    assert xr.open_dataset(means, published=True).sst[:, 0].values.tolist() == [0, 1, 2, 3]
+
+
+def test_a_grid_alone_does_not_replace_a_cycle_that_is_ordered_by_rows(store, name):
+    def add_fields(day):
+        times = np.datetime64(day, "s") + np.arange(MONTHS).astype("m8[h]")
+        fields = xr.Dataset({"sst": (("time", "x"), CELLS)}, {"time": times})
+        upwell.to_upwell(fields, store.url(f"{name}/{day}"), mode="a", order="x")
+
+    grid = xr.Dataset({"mask": ("x", np.ones(4))})
+    upwell.to_upwell(grid, store.url(f"{name}/2027-01-05"))
+    add_fields("2027-01-05")
+    store[name].retain_cycles(1)
+    upwell.to_upwell(grid, store.url(f"{name}/2027-01-06"))
+    assert set(store[name]) == {"2027-01-05", "2027-01-06"}
+    add_fields("2027-01-06")
+    assert set(store[name]) == {"2027-01-06"}

@@ -183,8 +183,8 @@ def test_a_part_commits_only_under_the_labels_of_its_values(
 ):
     planned, send = threading.Event(), _collective.send
 
-    def watched_send(build, deliver):
-        return send(build, lambda edits: planned.set() or deliver(edits))
+    def watched_send(session, build, deliver):
+        return send(session, build, lambda edits: planned.set() or deliver(edits))
 
     monkeypatch.setattr(_collective, "send", watched_send)
 

@@ -75,6 +75,10 @@ def append_to(world, random, run, via, count, hours=None, step=None):
     careful, variables = hours is None and step is None, world.variables(run)
     hours = hours or _next_hours(world, random, run, count)
     ordinary = careful and is_plain(world, run) and run.style != "ahead"
+    # A dropped step's time can be given again only if all before it went too, and later ones stay.
+    for seen in variables.values():
+        kept = [step for step in range(len(seen.hours)) if step not in seen.dropped]
+        ordinary &= all(s < min(kept, default=0) for s in seen.dropped if seen.hours[s] in hours)
     names = run.own if via == "C" or random.random() < 0.8 else tuple(variables)
     blocks, writes = world.cells(run.path, names, hours)
     labels = [stored_time(run, hour) for hour in hours]
