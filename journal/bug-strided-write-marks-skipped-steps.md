@@ -7,6 +7,6 @@ restart, a diagnostic kept its old cells in a step that such a write had skipped
 
 **Cause.** The log noted everything from the write's first step to its last.
 
-**Fix.** It notes the steps one by one. Only the 16 longest runs of marks are kept in any case, so of a long write it looks at the last 64 steps.
+**Fix.** It notes the steps one by one. A limit on that was [a bug too](bug-scattered-steps-forgotten.md).
 
 **Test.** `test_a_strided_write_counts_only_for_its_own_steps` in `tests/python/test_joining.py`.

@@ -47,6 +47,22 @@ void RangeSet::Remove(std::int64_t start, std::int64_t stop) {
   Add(stop, end);
 }
 
+bool RangeSet::RemoveWithin(const Range& range, std::size_t most_runs) {
+  most_runs = std::max(most_runs, runs_.size());
+  if (range.step == 1) {
+    Remove(range.start, range.stop);
+    return runs_.size() <= most_runs;
+  }
+  for (std::int64_t i = 0; i < range.count() && runs_.size() <= most_runs;) {
+    const std::int64_t index = range.start + i * range.step;
+    Remove(index, index + 1);
+    const auto next = runs_.upper_bound(index);
+    if (next == runs_.end()) break;
+    i = Range{range.start, next->first, range.step}.count();
+  }
+  return runs_.size() <= most_runs;
+}
+
 void RangeSet::KeepLongestRuns(std::size_t count) {
   const auto length = [](const auto& run) { return run.second - run.first; };
   while (runs_.size() > count) runs_.erase(std::ranges::min_element(runs_, {}, length));

@@ -16,6 +16,9 @@ class RangeSet {
   // Each takes start..stop-1.
   void Add(std::int64_t start, std::int64_t stop);
   void Remove(std::int64_t start, std::int64_t stop);
+  // Removes the indices of `range`. Stops half way, and gives false, once that has split a run and
+  // left more than `most_runs`.
+  [[nodiscard]] bool RemoveWithin(const Range& range, std::size_t most_runs);
   // Removes the shortest runs until no more than `count` are left.
   void KeepLongestRuns(std::size_t count);
 

@@ -217,6 +217,8 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   const Catalog* written = edited ? &edited->catalog : state_.catalog.get();
   if (edited && edited->before_expiry) written = &*edited->before_expiry;
   UPWELL_LET(checked, checker_.Check(state_, *written, change));
+  UPWELL_LET(marks, MarkWrittenSteps(edited ? edited->catalog : *state_.catalog, state_.level,
+                                     change, *checked));
 
   if (edited) {
     state_.catalog = std::make_shared<const Catalog>(std::move(edited->catalog));
@@ -235,7 +237,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     for (const auto& part : write->parts) SettleSteps(state_, part.array->id(), part.box);
     unarchived_.Add(*write);
   }
-  NoteWrittenSteps(state_, change, *checked);
+  NoteWrittenSteps(state_, change, marks);
   return {};
 }
 

@@ -14,10 +14,10 @@
 namespace upwell {
 namespace {
 
-// Scattered writes must not grow the catalog.
-constexpr std::size_t kMaxRunsOfWrites = 16;
-// Of a write that skips steps, only so many of the last are noted one by one.
-constexpr std::int64_t kMaxStridesNoted = 64;
+// Of the unwritten steps of an array that is not late. It does no harm to take others for written.
+constexpr std::size_t kRunsRemembered = 16;
+// All other marks decide which cells stay, so a write that would scatter them further is refused.
+constexpr std::size_t kMaxRunsOfMarks = 65'536;
 // A ticket that outlives so many restarts may be refused although none has touched its steps.
 constexpr std::size_t kMaxWithdrawals = 4;
 
@@ -120,22 +120,32 @@ RangeSet StaleSteps(const ArrayEntry& array) {
   return stale;
 }
 
-void NoteWrite(ArrayEntry& array, const Range& steps) {
-  StepMarks& marks = array.steps;
-  const RangeSet withdrawn = WithdrawnSteps(array);
-  const std::int64_t length = steps.step == 1 ? steps.count() : 1;
-  const std::int64_t runs = steps.count() / length;
-  const std::int64_t earlier = std::max<std::int64_t>(runs - kMaxStridesNoted, 0);
-  // As when runs are forgotten, the steps among those count as written, and none as rewritten.
-  marks.unwritten.Remove(steps.start, steps.start + earlier * steps.step);
-  for (std::int64_t run = earlier; run < runs; ++run) {
-    const std::int64_t first = steps.start + run * steps.step;
-    marks.unwritten.Remove(first, first + length);
-    for (const auto& [start, stop] : withdrawn.runs())
-      marks.rewritten.Add(std::max(start, first), std::min(stop, first + length));
+// The last run stays, since a drop spares the unwritten steps at the end.
+void ForgetShortRuns(StepMarks& marks) {
+  if (marks.late || marks.unwritten.runs().size() <= kRunsRemembered) return;
+  const auto [start, stop] = *marks.unwritten.runs().rbegin();
+  marks.unwritten.KeepLongestRuns(kRunsRemembered);
+  marks.unwritten.Add(start, stop);
+}
+
+Result<StepMarks> MarksAfter(const ArrayEntry& array, const std::vector<Range>& writes) {
+  StepMarks marks = array.steps;
+  RangeSet stale = StaleSteps(array);
+  const std::size_t most_unwritten = marks.late ? kMaxRunsOfMarks : 4 * kRunsRemembered;
+  for (const Range& steps : writes) {
+    const bool exact = marks.unwritten.RemoveWithin(steps, most_unwritten);
+    if (!stale.RemoveWithin(steps, kMaxRunsOfMarks) || (!exact && marks.late)) {
+      return Error(Code::kLimitExceeded,
+                   "the steps of '{}' that wait to be written may lie in {} separate runs; write "
+                   "neighbouring steps together",
+                   array.spec.name, kMaxRunsOfMarks);
+    }
+    if (!exact) marks.unwritten.Remove(steps.start, steps.stop);
+    ForgetShortRuns(marks);
   }
-  marks.unwritten.KeepLongestRuns(kMaxRunsOfWrites);
-  marks.rewritten.KeepLongestRuns(kMaxRunsOfWrites);
+  marks.rewritten = WithdrawnSteps(array);
+  for (const auto& [start, stop] : stale.runs()) marks.rewritten.Remove(start, stop);
+  return marks;
 }
 
 // Most writes tell nothing new, and must not cost a copy of the entry.
@@ -190,7 +200,7 @@ void PublishSteps(const LogState& state, ArrayEntry& array, std::int64_t start, 
   Reinstate(state, array, start, stop);
   array.published.Add(start, stop);
   array.steps.unwritten.Remove(start, stop);
-  array.steps.unwritten.KeepLongestRuns(kMaxRunsOfWrites);
+  ForgetShortRuns(array.steps);
 }
 
 void WithdrawSteps(const LogState& state, ArrayEntry& array, std::int64_t from) {
@@ -223,7 +233,7 @@ Status TakeSteps(const LogState& state, ArrayEntry& array, const pb::Edit::Take&
   // Its readers must look at the labels again, though it may have withdrawn nothing itself.
   if (take.relabels() && IsVariableOfGroup(array)) NoteRestart(state, array);
   if (take.emptied()) array.steps.unwritten.Add(steps.start, steps.stop);
-  array.steps.unwritten.KeepLongestRuns(kMaxRunsOfWrites);
+  ForgetShortRuns(array.steps);
   return {};
 }
 
@@ -332,14 +342,29 @@ std::vector<pb::Edit::Resize> GrowthOfLateArrays(const LogState& state, const Ca
   return growth;
 }
 
-void NoteWrittenSteps(LogState& state, const pb::Change& change, const CommittedWrite& write) {
-  if (!KeepsMarks(state) || change.only_empties()) return;
+Result<NewMarks> MarkWrittenSteps(const Catalog& catalog, Level level, const pb::Change& change,
+                                  const CommittedWrite& write) {
+  NewMarks marks;
+  if (level < Level::kRelease04 || change.only_empties()) return marks;
+  std::map<ArrayId, std::vector<Range>> news;
   for (const CommittedWrite::Part& part : write.parts) {
-    const auto array = state.catalog->Find(part.array->id());
+    const auto array = catalog.Find(part.array->id());
     const Range& steps = part.box[part.array->layout->order_dim];
     if (!array || part.box.cell_count() == 0 || !IsNews(*array, steps)) continue;
-    Restate(state, *array, [&](ArrayEntry& entry) { NoteWrite(entry, steps); });
+    std::vector<Range>& writes = news[array->id()];
+    if (writes.empty() || writes.back() != steps) writes.push_back(steps);
   }
+  for (const auto& [id, writes] : news) {
+    UPWELL_LET(after, MarksAfter(*catalog.Find(id), writes));
+    marks.emplace(id, std::move(after));
+  }
+  return marks;
+}
+
+void NoteWrittenSteps(LogState& state, const pb::Change& change, const NewMarks& marks) {
+  if (!KeepsMarks(state) || change.only_empties()) return;
+  for (const auto& [id, after] : marks)
+    Restate(state, *state.catalog->Find(id), [&](ArrayEntry& entry) { entry.steps = after; });
   for (const pb::Edit& edit : change.edits()) {
     if (!edit.publish().if_written()) continue;
     const auto array = state.catalog->Find(ArrayId{edit.publish().array()});

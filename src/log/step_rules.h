@@ -53,7 +53,12 @@ std::int64_t UntouchedSteps(const RangeSet& unwritten, const RangeSet& rewritten
 std::vector<pb::Edit::Resize> GrowthOfLateArrays(const LogState& state, const Catalog& catalog,
                                                  const std::set<ArrayId>& edited);
 
+using NewMarks = std::map<ArrayId, StepMarks>;
+// What the change's writes make of the marks in `catalog`, which has its edits. Fails with
+// kLimitExceeded if they would be too scattered to keep.
+Result<NewMarks> MarkWrittenSteps(const Catalog& catalog, Level level, const pb::Change& change,
+                                  const CommittedWrite& write);
 // Call once the change has been accepted, and its edits installed.
-void NoteWrittenSteps(LogState& state, const pb::Change& change, const CommittedWrite& write);
+void NoteWrittenSteps(LogState& state, const pb::Change& change, const NewMarks& marks);
 
 }  // namespace upwell
