@@ -383,5 +383,21 @@ TEST(RefusedDeletes, DoNotSlowFlushes) {
   }
 }
 
+TEST(TrialOfTheArchive, LeavesNoProbeInAShardThatHasNeverHeldCells) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.shards = 64;
+  ArraySpec spec = Scenario::Tiles();
+  spec.chunks = spec.shape;
+  Scenario scenario(options, 1, spec);
+  scenario.world.Run(scenario.testbed.Flush());
+  auto& objects = scenario.cluster.archive.objects;
+  const std::string folder = ShardFolder(ShardId{});
+  const auto is_in_folder = [&](const auto& object) { return object.first.starts_with(folder); };
+  ASSERT_EQ(std::ranges::count_if(objects, is_in_folder), 0);
+  objects[fmt::format("{}{}1", folder, kProbeMark)] = "x";
+  scenario.world.RunFor(2min);
+  EXPECT_EQ(std::ranges::count_if(objects, is_in_folder), 0);
+}
+
 }  // namespace
 }  // namespace upwell::sim

@@ -50,7 +50,7 @@ Status Collector::trouble() const {
 Task<> Collector::Run() {
   struct Collected {
     Version revision{};
-    MonotonicTime first;
+    MonotonicTime first = Now();
     MonotonicTime again;
     MonotonicTime rested;
     MonotonicTime done = Now();
@@ -63,11 +63,18 @@ Task<> Collector::Run() {
     if (recoverable_roots_.empty()) continue;
     for (const ShardId shard : log_.SeatedShards()) {
       const Version revision = recoverable_roots_[Raw(shard)].revision;
-      if (!log_.Owns(shard) || revision == Version{}) continue;
+      if (!log_.Owns(shard) || (revision == Version{} && shard != ShardId{})) continue;
       Collected& last = collected[shard];
       if (last.revision != revision)
         last = {revision, Now(), Now(), last.rested, last.done, last.freed};
       if (Now() < std::max(last.again, last.rested)) continue;
+      // Trials of the archive leave their probes in the first shard's folder, even if it has never
+      // held cells. A listing removes them.
+      if (revision == Version{}) {
+        std::ignore = co_await roots_.archive().List(ShardFolder(shard));
+        last.again = Now() + std::min(least_pause + (Now() - last.first), kMaxRecollectPause);
+        continue;
+      }
       const Version freed = freed_by_point_;
       if (roots_.archive().is_billed() && last.freed == freed &&
           !recoverable_roots_[Raw(shard)].pointer.empty() &&

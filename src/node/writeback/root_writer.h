@@ -50,7 +50,7 @@ class RootWriter {
   using Pause = std::shared_ptr<const GuardedArchive::Uploads>;
   Pause PauseWriteBack(ShardId shard);
 
-  const GuardedArchive& archive() const { return archive_; }
+  GuardedArchive& archive() const { return archive_; }
   std::int64_t pack_bytes() const { return pack_bytes_; }
 
  private:
