@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/sabotage.h"
+#include "placement/evidence.h"
 
 namespace upwell {
 namespace {
