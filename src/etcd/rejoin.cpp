@@ -1,5 +1,6 @@
 #include "etcd/rejoin.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <regex>
@@ -80,9 +81,13 @@ class Rejoining {
   }
 
   Result<std::string> AwaitValue(const std::string& key) {
+    return AwaitOutput({"get", "--print-value-only", key});
+  }
+
+  Result<std::string> AwaitOutput(const Words& command) {
     std::string output;
     UPWELL_TRY(ensemble_.Retry(watch_others_, [&]() -> Status {
-      UPWELL_LET(said, ensemble_.Control({others_.front()}, {"get", "--print-value-only", key}));
+      UPWELL_LET(said, ensemble_.Control({others_.front()}, command));
       output = std::move(said);
       return {};
     }));
@@ -97,6 +102,14 @@ class Rejoining {
     UPWELL_LET(head, AwaitValue(last->head_key));
     UPWELL_LET(batch, AwaitValue(last->key));
     if (head >= last->head && (batch.empty() || batch == last->batch)) return {};
+    // A full etcd has refused the batch that would follow theirs.
+    std::uint64_t theirs = 0;
+    std::uint64_t own = 0;
+    if (absl::SimpleAtoi(head, &theirs) && absl::SimpleAtoi(last->head, &own) &&
+        own == theirs + 1) {
+      UPWELL_LET(alarms, AwaitOutput({"alarm", "list"}));
+      if (last->met_alarm || alarms.find("NOSPACE") != std::string::npos) return {};
+    }
     // It may have been acknowledged even if this member never heard that it was committed.
     UPWELL_TRY(CopyAside(dir_));
     if (!log.last_committed_append || head >= log.last_committed_append->head) return {};

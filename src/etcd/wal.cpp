@@ -34,11 +34,10 @@ bool IsTorn(std::string_view frame, std::uint64_t offset) {
   return false;
 }
 
-std::optional<LoggedAppend> AppendIn(const pb::EtcdWalEntry& entry) {
-  pb::EtcdWalRequest request;
+std::optional<LoggedAppend> AppendIn(const pb::EtcdWalRequest& request) {
   etcd::Txn txn;
-  if (!request.ParseFromString(entry.request()) || !txn.ParseFromString(request.txn()) ||
-      txn.then_size() != 2 || !txn.then(0).has_put() || !txn.then(1).has_put()) {
+  if (!txn.ParseFromString(request.txn()) || txn.then_size() != 2 || !txn.then(0).has_put() ||
+      !txn.then(1).has_put()) {
     return {};
   }
   const auto& batch = txn.then(0).put();
@@ -128,6 +127,19 @@ class LogReader {
                                 static_cast<int>(data.size()), crc);
   }
 
+  void Note(std::uint64_t index, const pb::EtcdWalRequest& request) {
+    if (auto append = AppendIn(request)) {
+      append->met_alarm = alarm_is_on_;
+      uncommitted_[index] = *std::move(append);
+    } else if (request.alarm().action() != pb::EtcdWalAlarm::GET) {
+      alarm_is_on_ = request.alarm().action() == pb::EtcdWalAlarm::ACTIVATE;
+      if (alarm_is_on_) return;
+      // The entry that raised it may have been purged.
+      if (log_.last_committed_append) log_.last_committed_append->met_alarm = true;
+      for (auto& [earlier, refused] : uncommitted_) refused.met_alarm = true;
+    }
+  }
+
   Status Apply(const Record& record, const fs::path& path) {
     pb::EtcdWalEntry entry;
     pb::EtcdWalSnapshot snapshot;
@@ -136,7 +148,8 @@ class LogReader {
       // A later entry overrules those from its index on.
       log_.end = {entry.term(), entry.index()};
       uncommitted_.erase(uncommitted_.lower_bound(entry.index()), uncommitted_.end());
-      if (auto append = AppendIn(entry)) uncommitted_[entry.index()] = *std::move(append);
+      pb::EtcdWalRequest request;
+      if (request.ParseFromString(entry.request())) Note(entry.index(), request);
     } else if (record.type() == Record::SNAPSHOT && snapshot.ParseFromString(record.data())) {
       if (RaftPosition{snapshot.term(), snapshot.index()} > log_.end) {
         uncommitted_.clear();
@@ -159,6 +172,7 @@ class LogReader {
     return {};
   }
 
+  bool alarm_is_on_ = false;
   std::uint32_t crc_ = 0;
   std::uint64_t end_offset_ = 0;  // Of the last record, in its segment.
   pb::EtcdWalState state_;

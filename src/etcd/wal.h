@@ -26,7 +26,8 @@ struct LoggedAppend {
   std::string key;
   std::string batch;
   std::string head_key;
-  std::string head;  // The batch's number, as text that sorts as the number does.
+  std::string head;        // The batch's number, as text that sorts as the number does.
+  bool met_alarm = false;  // Raft commits a request even if a full etcd then refuses it.
 };
 
 struct MemberLog {

@@ -7,8 +7,17 @@ import subprocess
 
 import pytest
 from harness import wait_until
+from test_deployment import Deployment
 
 import upwell as package
+
+
+def give_etcd_a_flag(flag, tmp_path, monkeypatch):
+    program = tmp_path / "bin/etcd"
+    program.parent.mkdir()
+    program.write_text(f"#!/bin/sh\nexec '{shutil.which('etcd')}' \"$@\" {flag}\n")
+    program.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{program.parent}:{os.environ['PATH']}")
 
 
 @pytest.fixture
@@ -16,11 +25,7 @@ def limited_cluster(make_cluster, tmp_path, monkeypatch):
     """Starts a cluster whose members of etcd get one more flag."""
 
     def make(flag):
-        program = tmp_path / "bin/etcd"
-        program.parent.mkdir()
-        program.write_text(f"#!/bin/sh\nexec '{shutil.which('etcd')}' \"$@\" {flag}\n")
-        program.chmod(0o755)
-        monkeypatch.setenv("PATH", f"{program.parent}:{os.environ['PATH']}")
+        give_etcd_a_flag(flag, tmp_path, monkeypatch)
         return make_cluster()
 
     return make
@@ -51,3 +56,48 @@ def test_a_full_etcd_is_named_by_status_and_to_writers(limited_cluster):
 
     wait_until(is_told)
     assert array[0] == 0
+
+
+def test_the_way_back_from_a_full_etcd_works(tmp_path, monkeypatch):
+    quota = tmp_path / "quota"
+    quota.write_text("6000000")
+    give_etcd_a_flag(f"--quota-backend-bytes=$(cat {quota})", tmp_path, monkeypatch)
+    site = Deployment(tmp_path)
+    try:
+        site.found()
+        db = package.connect(site.address, credentials=site.credentials("admin"), timeout=5)
+        array = db.create_array("a", 4, "int32")
+        array[:] = 7
+        while "etcd is full" not in site.run("reader", "status").stdout:
+            with contextlib.suppress(package.Error):
+                array.attrs["h"] = os.urandom(100_000).hex()
+
+        for machine in (1, 2, 3):
+            site.stop("node", machine)
+            site.start("node", machine)
+
+        def report():
+            lines = site.run("reader", "status").stdout
+            return "Nodes 1, 2, 3: nothing can commit" in lines and lines
+
+        assert "UNAVAILABLE" in wait_until(report)
+
+        quota.write_text("2000000000")
+        secrets = tmp_path / "etc/credentials/etcd"
+        etcdctl = ["etcdctl", "--cacert", secrets / "ca.pem", "--cert", secrets / "cert.pem"]
+        etcdctl += ["--key", secrets / "key.pem"]
+
+        def ask(machine, *words):
+            url = f"https://{site.host(machine)}:{site.port + 2 * machine - 1}"
+            return subprocess.run([*etcdctl, "--endpoints", url, *words]).returncode == 0
+
+        for machine in (1, 2, 3):
+            site.stop("etcd", machine)
+            site.start("etcd", machine)
+            wait_until(lambda member=machine: ask(member, "del", "x"), 120)
+        wait_until(lambda: ask(1, "alarm", "disarm"))
+        assert site.run("reader", "status", "--wait=2min").returncode == 0
+        assert site.connect("reader")["a"][:].tolist() == [7] * 4
+        assert not list(tmp_path.glob("etcd-*/aside-*"))
+    finally:
+        site.scrap()

@@ -51,6 +51,7 @@ Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus&
     co_return Status();
   }
   const pb::StatusResponse& response = reply->message;
+  if (response.is_no_member()) status.state = "down";
   status.counters.insert(response.counters().begin(), response.counters().end());
   status.problems.assign(response.problems().begin(), response.problems().end());
   status.sweeps.assign(response.sweeps().begin(), response.sweeps().end());
@@ -118,7 +119,8 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
       }
       ++node.shards_held;
       if (serving++ == 0) ++node.shards_owned;
-      if (node.state != "unreachable") copies.push_back(map.Find(member.node));
+      if (node.state != "unreachable" && node.state != "down")
+        copies.push_back(map.Find(member.node));
     }
     cluster.shards_with_no_copy += copies.empty() ? 1 : 0;
     cluster.shards_with_one_copy += copies.size() == 1 ? 1 : 0;

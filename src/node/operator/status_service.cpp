@@ -15,6 +15,7 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const
   Answer<pb::StatusResponse> answer;
   pb::StatusResponse& status = answer.message;
   if (log_.IsCommitter()) co_await ProbeLogMembers(status);
+  status.set_is_no_member(!log_.InGoodStanding());
   ReadGauges();
   status.mutable_counters()->insert(counters_.begin(), counters_.end());
   UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
