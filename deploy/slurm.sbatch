@@ -38,7 +38,11 @@ await() {
 
 # Like a service manager, starts `upwell $1` again whenever it ends.
 keep_running() {
+  # A cancel's SIGTERM would have etcd's leader wait long to hand over to a machine that has failed.
+  [[ $1 != etcd ]] || trap 'kill -KILL $! 2>/dev/null' TERM
   until stopped; do
+    # A cancel restarts all members, which must not wait for one that has failed. No disk is a copy.
+    [[ $1 != etcd ]] || upwell etcd --config "$job/upwell.toml" --trust-disk 2>/dev/null
     upwell "$1" --config "$job/upwell.toml" >>"$job/$1-$SLURMD_NODENAME.log" 2>&1 &
     until sleep 1 && { stopped || ! kill -0 $! 2>/dev/null; }; do :; done
   done
@@ -116,51 +120,78 @@ nodes_that_are() {
   awk -v state="$1" '$1 ~ /^[0-9]+\*?$/ && $4 == state { print $1 + 0 }' <<<"$status"
 }
 
-mkdir -p "$shared"
-UPWELL_CLUSTER=$(printf "%s:$port," "${hosts[@]:0:3}")
-export UPWELL_CLUSTER=${UPWELL_CLUSTER%,}
-# A job has its machines to itself, so one that had these has ended.
-machines=$(cat "$lock/machines" 2>/dev/null || true)
-if [[ $machines == "$SLURM_JOB_NODELIST" ]] && unstarted "$lock"; then rm "$lock"; fi
-if ! ln -sT "$job" "$lock" 2>/dev/null; then
-  if [[ $machines != "$SLURM_JOB_NODELIST" ]]; then
-    echo "Another job uses $shared, or ended before its last writes were archived. If it has" \
-      "ended, submit this one with --nodelist=$machines to get them back. To go on without" \
-      "them, remove $lock." >&2
-    exit 1
-  fi
+# Points clients at the cluster of $job, whose first three machines are given.
+use_cluster() {
+  UPWELL_CLUSTER=$(printf "%s:$port," "$@")
+  export UPWELL_CLUSTER=${UPWELL_CLUSTER%,} UPWELL_CREDENTIALS=$job/credentials/admin
+}
+
+# A step waits for ever for its task on a machine that has failed.
+await_services() { for _ in {1..30}; do [[ -z $(jobs -pr) ]] || sleep 1; done; }
+
+# Prints those of some machines that this job has too.
+ours_among() { printf '%s\n' "$@" | grep -xFf <(printf '%s\n' "${hosts[@]}") | paste -sd,; }
+
+refuse() {
+  echo "$1 To go on without them, remove $lock." >&2
+  exit 1
+}
+
+# Archives the writes of the job that left the link, from its disks. A job has its machines to
+# itself, so one that had these has ended. Each write is on two, so one may be missing.
+rescue() (
   job=$(readlink "$lock")
-  export UPWELL_CREDENTIALS=$job/credentials/admin
+  machines=$(cat "$job/machines" 2>/dev/null) || true
+  mapfile -t old < <(scontrol show hostnames "${machines:-unknown}")
+  nodes=$(ours_among "${old[@]}") || true
+  members=$(ours_among "${old[@]:0:3}") || true
+  [[ $members && $(tr , '\n' <<<"$nodes" | wc -l) -ge $((${#old[@]} - 1)) ]] ||
+    refuse "Another job uses $shared, or ended before its last writes were archived. If it has \
+ended, submit this one with --nodelist=$machines, or all of those but one, to get them back."
+  if unstarted "$job"; then archive_and_stop && exit; fi
+  etcd_dir=$(sed -n 's/^etcd_dir = "\(.*\)"$/\1/p' "$job/upwell.toml")
+  (($(run_on "$members" "[[ ! -d ${etcd_dir@Q} ]] || echo" | wc -l) >= 2)) ||
+    refuse "An earlier job's last writes were not archived, and $etcd_dir is gone from its machines."
+  use_cluster "${old[@]:0:3}"
   : >"$job/stop"
   run_on "$deputy" stand_by &
-  run_on "$first_three" "keep_running etcd" &
-else
-  trap '[[ $(readlink "$lock") != "$job" ]] || rm "$lock"' EXIT # Nothing has been written yet.
-  export UPWELL_CREDENTIALS=$job/credentials/admin
-  scratch=${UPWELL_SCRATCH:-/var/tmp}/upwell-${job##*/} # On each machine's own disk.
-  etcd=$(printf "%s:$((port + 1))," "${hosts[@]:0:3}")
-  keep=()
-  [[ ! -d $shared/credentials ]] || keep=(--keep-access "$shared/credentials")
-  upwell init "$job" --etcd "${etcd%,}" --archive "$shared/archive" --founders "${#hosts[@]}" \
-    --dir "$scratch/node" --etcd-dir "$scratch/etcd" --listen "0.0.0.0:$port" \
-    --memory "${UPWELL_MEMORY:-32GiB}" --disk "${UPWELL_DISK:-200GiB}" "${keep[@]}"
-  if ((${#keep[@]} == 0)); then
-    cp -a "$job/credentials" "$job/lasting"
-    rm -r "$job"/lasting/{node,etcd}
-    mv -T "$job/lasting" "$shared/credentials"
-  fi
-  echo 'nodes_per_machine = "1"' >>"$job/upwell.toml" # etcd has the ports that more would take.
-  echo "flush_time = \"$((kill_wait * 1000 / 5 + 1))ms\"" >>"$job/upwell.toml"
-  # A cancel restarts all nodes, which must then not wait for machines that have failed.
-  echo "trust_log_through = $((2 ** 63 - 1))" >>"$job/upwell.toml"
-  echo yes >"$job/unstarted"
-  echo "$SLURM_JOB_NODELIST" >"$job/machines"
-  : >"$job/stop"
-  run_on "$deputy" stand_by &
-  run_on "$first_three" 'upwell etcd --config "$job/upwell.toml" --found'
-  run_on "$first_three" "keep_running etcd" &
-  [[ ! -d $shared/archive/recovery ]] || upwell recover --config "$job/upwell.toml"
+  run_on "$members" "keep_running etcd" &
+  run_on "$nodes" "keep_running node" &
+  await 600 upwell close
+  upwell close || refuse "An earlier job's last writes cannot be archived."
+  archive_and_stop 2>/dev/null
+  echo "Upwell has archived the last writes of ${job##*/}." >&2
+  await_services
+)
+
+mkdir -p "$shared"
+[[ ! -L $lock ]] || rescue
+ln -sT "$job" "$lock" || { echo "Another job uses $shared." >&2 && exit 1; }
+trap '[[ $(readlink "$lock") != "$job" ]] || rm "$lock"' EXIT # Nothing has been written yet.
+use_cluster "${hosts[@]:0:3}"
+scratch=${UPWELL_SCRATCH:-/var/tmp}/upwell-${job##*/} # On each machine's own disk.
+etcd=$(printf "%s:$((port + 1))," "${hosts[@]:0:3}")
+keep=()
+[[ ! -d $shared/credentials ]] || keep=(--keep-access "$shared/credentials")
+upwell init "$job" --etcd "${etcd%,}" --archive "$shared/archive" --founders "${#hosts[@]}" \
+  --dir "$scratch/node" --etcd-dir "$scratch/etcd" --listen "0.0.0.0:$port" \
+  --memory "${UPWELL_MEMORY:-32GiB}" --disk "${UPWELL_DISK:-200GiB}" "${keep[@]}"
+if ((${#keep[@]} == 0)); then
+  cp -a "$job/credentials" "$job/lasting"
+  rm -r "$job"/lasting/{node,etcd}
+  mv -T "$job/lasting" "$shared/credentials"
 fi
+echo 'nodes_per_machine = "1"' >>"$job/upwell.toml" # etcd has the ports that more would take.
+echo "flush_time = \"$((kill_wait * 1000 / 5 + 1))ms\"" >>"$job/upwell.toml"
+# A cancel restarts all nodes, which must then not wait for machines that have failed.
+echo "trust_log_through = $((2 ** 63 - 1))" >>"$job/upwell.toml"
+echo yes >"$job/unstarted"
+echo "$SLURM_JOB_NODELIST" >"$job/machines"
+: >"$job/stop"
+run_on "$deputy" stand_by &
+run_on "$first_three" 'upwell etcd --config "$job/upwell.toml" --found'
+run_on "$first_three" "keep_running etcd" &
+[[ ! -d $shared/archive/recovery ]] || upwell recover --config "$job/upwell.toml"
 
 # From here on the nodes may take writes. If they never form a cluster, the link stays.
 trap 'trap "" TERM; if timeout 30 upwell close; then archive_and_stop; fi' EXIT
@@ -175,7 +206,6 @@ until (($(nodes_that_are up | wc -l) >= ${#hosts[@]} || SECONDS > deadline)); do
 done
 # The archive also remembers the machines of earlier jobs.
 ((SECONDS > deadline)) || nodes_that_are down | xargs -r -n 1 upwell drain
-timeout 5m upwell reopen # The job whose disks this one took over may have closed the cluster.
 upwell status --wait 1min
 if [[ -e $shared/active-users ]]; then
   mapfile -t users <"$shared/active-users"
@@ -200,8 +230,7 @@ finish() {
   until command_has_ended || ((SECONDS >= end)) || is_cancelled; do sleep 1 || true; done
   ((SECONDS >= end)) || await $((kill_wait / 2)) command_has_ended
   archive_and_stop
-  # A step waits for ever for its task on a machine that has failed.
-  for _ in {1..30}; do [[ -z $(jobs -pr) ]] || sleep 1; done
+  await_services
 }
 set -m # The command gets a process group, so that what it starts is ended with it.
 "${@:2}" &

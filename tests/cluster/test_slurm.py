@@ -77,8 +77,8 @@ for who in ("reader", "ana", "bo"):
 
 
 @pytest.fixture
-def slurm(tmp_path):
-    slurm = LocalSlurm(tmp_path, 4)
+def slurm(tmp_path, request):
+    slurm = LocalSlurm(tmp_path, getattr(request, "param", 4))
     slurm.environment |= {"UPWELL_MEMORY": "128MiB", "UPWELL_DISK": "256MiB"}
     (tmp_path / "writer.py").write_text(WRITER)
     (tmp_path / "slow_to_stop.py").write_text(SLOW_TO_STOP)
@@ -233,11 +233,39 @@ def test_a_job_that_wrote_nothing_leaves_its_directory_usable(slurm):
     assert "granted" in output_at_end(slurm, submit(slurm, "second.py"))
 
 
-def test_a_job_on_the_same_machines_gets_stranded_writes_back(slurm):
-    job = submit(slurm, "writer.py", "--no-requeue")
+def strand_writes(slurm):
+    job = submit(slurm, "writer.py", "--no-requeue --nodelist=n[1-4]")
     await_more_writes(slurm)
     slurm.fail("n1", "n2", "n3", "n4")
     slurm.run(f"scancel {job}")
     slurm.boot_all()
-    assert "--nodelist=n[1-4]" in read_back(slurm, "--nodes 3")
+
+
+@pytest.mark.parametrize("slurm", [5], indirect=True)
+def test_a_job_on_the_same_machines_gets_stranded_writes_back(slurm):
+    strand_writes(slurm)
+    assert "--nodelist=n[1-4]" in read_back(slurm, "--nodes 3 --nodelist=n[3-5]")
     assert "all there" in read_back(slurm, "--nodelist=n[1-4]")
+
+
+def test_stranded_writes_come_back_although_one_machine_does_not(slurm):
+    strand_writes(slurm)
+    assert "all there" in read_back(slurm, "--nodes 3 --exclude n2")
+
+
+def test_a_job_says_at_once_that_the_disks_with_stranded_writes_were_wiped(slurm):
+    strand_writes(slurm)
+    for scratch in slurm.dir.glob("n?/upwell-*"):
+        shutil.rmtree(scratch)
+    assert "To go on without them" in read_back(slurm, "--nodelist=n[1-4]")
+
+
+def test_a_cancelled_job_archives_its_writes_although_a_machine_of_etcd_has_failed(slurm):
+    job = submit(slurm, "writer.py")
+    await_more_writes(slurm)
+    slurm.fail("n3")
+    wait_until(lambda: slurm.run(f"squeue --noheader --job {job} --format %N") != "n[1-4]")
+    await_more_writes(slurm)
+    slurm.run(f"scancel {job}")
+    await_archived(slurm)
+    assert "all there" in read_back(slurm, "--nodes 3")
