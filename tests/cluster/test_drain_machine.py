@@ -50,6 +50,25 @@ def test_a_refused_drain_retires_no_node_while_another_is_down_and_draining(clus
         assert states()[:3] == ["up"] * 3
 
 
+def test_a_machine_that_is_down_does_not_count_as_the_second(cluster, tmp_path):
+    def states():
+        return [node["state"] for node in cluster.status()["nodes"]]
+
+    with contextlib.ExitStack() as stack:
+        for number in (4, 5):
+            words = [BINARY, "node", "--config", cluster.dir / "upwell.toml", "--http=off"]
+            words += [f"--dir={tmp_path}/{number}", f"--listen=127.0.0.1:{free_ports(1)}"]
+            last = stack.enter_context(subprocess.Popen([*words, f"--machine=m{number}"]))
+            stack.callback(last.kill)
+            wait_until(lambda count=number: states() == ["up"] * count)
+        last.kill()
+        wait_until(lambda: states()[4] == "down")
+        assert "writes would stop" in cluster.run("drain", "m4", "--timeout=3s", check=False).stderr
+        cluster.connect().create_array("a", 2, "int8")[:] = 1
+        cluster.run("drain", "m5")
+        cluster.run("drain", "m4")
+
+
 def test_a_machine_with_the_last_sound_copy_of_a_chunk_hands_it_over(cluster, tmp_path):
     cells = cached_but_damaged_in_the_archive(cluster)
     with contextlib.ExitStack() as stack:

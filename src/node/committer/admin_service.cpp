@@ -25,6 +25,21 @@ Status CheckSecondMachineStays(const LogState& state, const std::set<NodeId>& le
                Raw(*leaving.rbegin()), state.nodes.size(), state.found.founders());
 }
 
+// A node that is down may never return, so it cannot stand in for one that works.
+Status CheckWritesGoOn(const LogState& before, const LogState& after) {
+  const auto takes_writes = [](const LogState& state) {
+    std::set<NodeId> up;
+    for (const auto& [id, node] : state.nodes) {
+      if (!node.draining && state.InGoodStanding(node.member)) up.insert(id);
+    }
+    return CanTakeWrites(state, up);
+  };
+  if (!takes_writes(before) || takes_writes(after)) return {};
+  return {Code::kUnavailable,
+          "writes would stop, since the nodes that could take its place are down; start them, or "
+          "add others, and then drain it"};
+}
+
 pb::AdminResponse Progress(bool done, std::int64_t shards_left) {
   pb::AdminResponse response;
   response.set_done(done);
@@ -107,6 +122,7 @@ Task<Status> AdminService::StartDrain(const pb::AdminRequest& request) {
     records.emplace_back().mutable_drain()->set_node(Raw(node));
     UPWELL_CO_TRY(ApplyMembership(trial, records.back()));
   }
+  UPWELL_CO_TRY(CheckWritesGoOn(log_.state(), trial));
   co_return co_await appender_.AppendAll(std::move(records));
 }
 
