@@ -14,3 +14,21 @@ called weaker, and what was done.
 | `read_ahead_test.cpp` | Two stories no longer catch their planted bugs. | Other stories catch both bugs. |
 | `stopped_clock_test.cpp` | Two planted bugs were dropped. | The code that they lay in is gone, and four new ones lie in what replaced it. |
 | `WriteAfter` | In 0.3.0 it appended once before its fault. | It no longer does. |
+
+## Changes that came with the second bookmark
+
+Three stories were changed when a new message gave every story other dice. A model that had not written those changes ran each in both forms, under other seeds too.
+
+| Story | What had changed | Verdict |
+| --- | --- | --- |
+| `Sweep/Paces.AReadTakesAtMostFiveMessages` | The job's pauses got dice of their own. | That was a change of seed. It pinned a middling pace (128 messages, where 80 paces took 115 to 143), after another had taken 147 against a limit of 145. Each job now runs at four paces, under the same limits. So about one slow, uneven job in a hundred still passes that limit, which bounds a cost and no promise. |
+| `FalseDeath.CostsAnArrayThatNeverGrowsOnlyAFewBarriers` | It paused between all reads. | That was weaker: the pause saves a barrier, and the limit stayed at five. Without it, 3 of 30 seeds take six, since reads race with the lease's record. It now pauses only while warming up, allows four, and then reads without a pause and allows none. |
+| `LostCells.ARepairDoesNotTakeARemnantForTheImageThatMendedIt` | It flushed once more. | That was as strict, but only luck: 4 of 30 seeds still failed, against 7. In the one that was traced, a cache had the mended image again after the power cut, and the repair rightly used it. The story now empties the disks, and passes for 20 seeds with leases and without. |
+
+That model also changed these, and another has yet to check them.
+
+| Test | What changed, and why |
+| --- | --- |
+| `OneChunk.*` | Their write has an edit, so that it goes straight to the committer. For half of the seeds it went through the node that the story makes lag. |
+| `test_a_link_in_place_of_a_users_folder_leads_nowhere` | The folder in which the user makes its link is writable by users. Before, it was root's alone. |
+| `test_a_job_on_the_same_machines_gets_stranded_writes_back` | The job that must be refused lacks two of the machines. One that lacks one now gets the writes back. |

@@ -123,17 +123,18 @@ TEST(FalseDeath, MisleadsNoWaitForAStep) {
 TEST(FalseDeath, CostsAnArrayThatNeverGrowsOnlyAFewBarriers) {
   FalseDeath story(false);
   const ReadOptions known{story.reader->handle.reader->array()->facts()->info.shape_version};
-  const auto barriers_after_more_reads = [&] {
+  const auto barriers_after_more_reads = [&](Duration pause) {
     for (int i = 0; i < 200; ++i) {
       EXPECT_TRUE(story.Read(story.cells, known).status.ok());
-      story.scenario.world.RunFor(10ms);  // Or chance decides how many overtake the lease's record.
+      if (pause > 0ms) story.scenario.world.RunFor(pause);
     }
     story.scenario.AwaitWhole();
     return story.scenario.testbed.node_counters["barrier_reads"];
   };
-  const auto while_warming_up = barriers_after_more_reads();
-  EXPECT_LE(while_warming_up, 5);
-  EXPECT_EQ(barriers_after_more_reads(), while_warming_up);
+  // Without a pause, chance would decide how many more overtake the lease's record.
+  const auto while_warming_up = barriers_after_more_reads(10ms);
+  EXPECT_LE(while_warming_up, 4);
+  EXPECT_EQ(barriers_after_more_reads(0ms), while_warming_up);
 }
 
 #ifdef UPWELL_SABOTAGE

@@ -504,7 +504,8 @@ TEST_F(LostCells, ARepairDoesNotTakeARemnantForTheImageThatMendedIt) {
   world_.RunFor(1min);
   const auto with_remnant = objects;
   ReturnDisk(old_disks_.front());
-  Flush();  // Or a journal might still mend the chunk again.
+  Flush();
+  LoseDisks();  // Or a power cut might bring back a cache that has the mended image.
   auto lost = LoseIndex(/*packs_too=*/true);
   for (const auto& object : with_remnant) {
     if (object.first.starts_with("shards/")) objects.insert(object);

@@ -50,9 +50,12 @@ class OneChunk : public testing::Test {
     Box box = chunk_;
     box[1].stop = box[1].start + rows;
     const std::string cells(box.cell_count() * kValueBytes, letter);
-    client_.SetCombines(false);  // So that no node that lags forwards it.
-    return *world_.Run(
-        Commit(client_, {.writes = {{scenario_.array.id, box, std::as_bytes(std::span(cells))}}}));
+    // A commit with an edit goes straight to the committer, and not through a node that lags.
+    const edit::ExpectShape edit{scenario_.array.id, reader_.array()->facts()->info.shape_version};
+    client_.SetCombines(false);
+    return *world_.Run(Commit(
+        client_,
+        {.edits = {edit}, .writes = {{scenario_.array.id, box, std::as_bytes(std::span(cells))}}}));
   }
 
   // The letters of the chunk's two rows, or "" if the node gives none in time.

@@ -78,10 +78,9 @@ class Sweep : public testing::Test {
   ReaderStats ReadAll(Duration think, double jitter, std::int64_t steps = kSteps) {
     Job job = Open();
     const auto spread = std::chrono::duration_cast<Duration>(think * jitter);
-    Dice pace(1);  // Its own, so that the job is the same whatever else the cluster does.
     for (std::int64_t step = 0; step < steps; ++step) {
       Read(job, {Steps(step, step + 1)});
-      world_.RunFor(pace.Between({think - spread, think + spread}));
+      world_.RunFor(pace_.Between({think - spread, think + spread}));
     }
     return job.reader->stats();
   }
@@ -97,6 +96,7 @@ class Sweep : public testing::Test {
   User& user_ = scenario_.AddUser("reader");
   std::shared_ptr<ProcessCommons> process_ = std::make_shared<ProcessCommons>();
   std::uint64_t id_ = 0;
+  Dice pace_{1};  // Its own, so that a job is the same whatever else the cluster does.
 };
 
 TEST_F(Sweep, WhatWasAnnouncedAndNotPassedIsToldToNewOwners) {
@@ -134,10 +134,11 @@ struct Job {
   std::int64_t least_already_there;
 };
 
-class Paces : public Sweep, public testing::WithParamInterface<Job> {};
+class Paces : public Sweep, public testing::WithParamInterface<std::tuple<Job, int>> {};
 
 TEST_P(Paces, AReadTakesAtMostFiveMessages) {
-  const auto [think, jitter, least_already_there] = GetParam();
+  const auto [think, jitter, least_already_there] = std::get<0>(GetParam());
+  pace_ = Dice(std::get<1>(GetParam()));
   const std::int64_t steps = think > 10s ? kSteps / 4 : kSteps;
   const std::int64_t before = Total("requests");
   const ReaderStats stats = ReadAll(think, jitter, steps);
@@ -147,12 +148,13 @@ TEST_P(Paces, AReadTakesAtMostFiveMessages) {
 }
 
 // A slow job with an uneven pace fetches most of its reads itself, and does not notice.
-INSTANTIATE_TEST_SUITE_P(Sweep, Paces,
-                         testing::Values(Job{10ms, 0.3, 95}, Job{100ms, 0.3, 95},
-                                         Job{300ms, 0.3, 95}, Job{600ms, 0.3, 90}, Job{1s, 0.3, 50},
-                                         Job{2s, 0.3, 20}, Job{8s, 0.3, 0}, Job{60s, 0.3, 0},
-                                         Job{1s, 0.01, 95}, Job{8s, 0.001, 95},
-                                         Job{60s, 0.001, 85}));
+INSTANTIATE_TEST_SUITE_P(
+    Sweep, Paces,
+    testing::Combine(testing::Values(Job{10ms, 0.3, 95}, Job{100ms, 0.3, 95}, Job{300ms, 0.3, 95},
+                                     Job{600ms, 0.3, 90}, Job{1s, 0.3, 50}, Job{2s, 0.3, 20},
+                                     Job{8s, 0.3, 0}, Job{60s, 0.3, 0}, Job{1s, 0.01, 95},
+                                     Job{8s, 0.001, 95}, Job{60s, 0.001, 85}),
+                     testing::Range(1, 5)));
 
 TEST_F(Sweep, ASlowJobKeepsItsLeasesWhereItWouldNoticeTheWait) {
   world_.network().conditions.latency = {5ms, 5ms};
