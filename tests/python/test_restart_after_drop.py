@@ -44,3 +44,16 @@ def test_a_step_that_was_dropped_to_be_made_again_is_refused(run, dropped):
     with pytest.raises(upwell.Dropped, match="12"):
         add(run, 12)
     assert run["time"][:].tolist() == HOURS
+
+
+@pytest.mark.parametrize("hour", [18, 21])
+def test_a_client_that_has_not_seen_the_drop_restarts_from_before_it(store, name, hour):
+    run = new_run(store, name)
+    run.resize(time={"time": [24]})
+    run.retain(1)
+    run.unpublish(3)
+    sst = run["sst"]  # While it is open, the client remembers the array.
+    assert sst.dropped == [range(3)]
+    run.drop(time=slice(0, 4))
+    add(run, hour)
+    assert (run.latest(), run["time"][3], run["sst"].dropped) == (3, hour, [range(4)])

@@ -1,6 +1,7 @@
 #include "client/write/write.h"
 
 #include <optional>
+#include <set>
 
 #include "base/limits.h"
 #include "base/sabotage.h"
@@ -573,7 +574,16 @@ Task<Result<Version>> Commit(Client& client, const Transaction& transaction, boo
   UPWELL_CO_TRY(AddTickets(client, transaction.tickets, change.message));
   if (!transaction.emptied.empty()) UPWELL_CO_TRY(co_await EmptyBoxes(client, transaction));
   if (change.message.edits().empty() && !WritesCells(change.message)) co_return Version{};
-  co_return co_await RunAttempts(client, change, Goal::kCommit, in_doubt);
+  const auto outcome = co_await RunAttempts(client, change, Goal::kCommit, in_doubt);
+  if (outcome.code() != Code::kDropped || !transaction.tickets.empty()) co_return outcome;
+  // A restart's cells are left out of steps that are gone, but this client had not heard of that.
+  std::set<ArrayId> written;
+  for (const BoxWrite& write : transaction.writes) written.insert(ArrayId{write.array});
+  for (const ArrayId id : written) UPWELL_CO_TRY(co_await RefreshArray(client, id));
+  UPWELL_CO_LET(again, co_await PlanChange(client, transaction, Goal::kCommit));
+  if (again.bytes() == change.bytes()) co_return outcome;
+  if (again.message.edits().empty() && !WritesCells(again.message)) co_return Version{};
+  co_return co_await RunAttempts(client, again, Goal::kCommit, in_doubt);
 }
 
 Task<Result<std::uint64_t>> Create(Client& client, Edit edit, bool* in_doubt) {

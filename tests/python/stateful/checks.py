@@ -26,6 +26,12 @@ def _by_labels(seen, steps=None):
     }
 
 
+def _superseded(seen):
+    """The withdrawn steps whose hour has been published again at another step."""
+    steps = set(range(len(seen.hours))) - seen.published
+    return {step for step in steps if seen.hours[step] in seen.published_hours}
+
+
 def _newest(view, run):
     """The newest step that the model has published."""
     own = [view[path].published for name in run.own if (path := f"{run.path}/{name}") in view]
@@ -37,7 +43,9 @@ def _expired_until(world, view, run):
     newest, folder = _newest(view, run), world.folder_of(run)
     ends = [newest - window for window in {run.window, *run.former_windows} if window]
     if folder and folder.window:
-        started = [step for one in world.members(folder) if (step := _newest(view, one)) >= 0]
+        # A member with a window of its own does not hold the others back.
+        bound = [one for one in world.members(folder) if not any({one.window, *one.former_windows})]
+        started = [step for one in bound if (step := _newest(view, one)) >= 0]
         ends.append(min([newest, *started]) - folder.window)
     return max(ends, default=-1)
 
@@ -61,6 +69,7 @@ def _check_array(world, run, path, before, after, promise, expired_until):
     written = {(*key, value) for key, value in writes.items()}
     withdrawn = {hour for own, hour in run.withdrawn if own == name}
     had, has = _by_labels(before) if before else set(), _by_labels(after)
+    superseded = _superseded(before) if before else set()
 
     freed = after.dropped - (before.dropped if before else set())
     for step in freed:
@@ -77,12 +86,14 @@ def _check_array(world, run, path, before, after, promise, expired_until):
         raise Finding("cells appeared unasked", f"{path} has {sorted(strange)}")
     gone_hours = {after.hours[step] for step in freed}
     stays = {cell for cell in had if cell[:2] not in writes and cell[0] not in withdrawn}
+    stays -= _by_labels(before, superseded) if before else set()
     if lost := {
         cell for cell in stays - has if cell[0] not in gone_hours and cell[2] not in run.given_up
     }:
         raise Finding("cells went away", f"{path} lacks {sorted(lost)}")
     # A model that restarts from before its window passes over steps that stay dropped.
-    passed = {step for step in before.dropped if before.hours[step] in withdrawn} if before else ()
+    gone = before.dropped if before else ()
+    passed = {step for step in gone if before.hours[step] in withdrawn or step in superseded}
     expired = {after.hours[s] for s in after.dropped if s <= expired_until or s in passed}
     if lost := {cell for cell in written - has if cell[0] not in gone_hours | expired}:
         raise Finding("a write was lost", f"{path} lacks {sorted(lost)}")

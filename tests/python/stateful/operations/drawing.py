@@ -79,12 +79,14 @@ def is_plain(world, run):
 
 def can_join(world):
     """A run that has withdrawn all its steps may count as running or not."""
-    return lambda run: world.lead(run).published or not run.withdrawn_hours
+    return lambda run: world.lead(run).published or not (run.withdrawn_hours or run.withdrawn)
 
 
 def join(run, name, is_running):
     """A variable that is there before the first published step is one of the model's own."""
-    run.withdrawn |= {(name, hour) for hour in run.withdrawn_hours}
+    # A step that a resize has given its old time again is still withdrawn.
+    hours = run.withdrawn_hours | {hour for own, hour in run.withdrawn if own == run.own[0]}
+    run.withdrawn |= {(name, hour) for hour in hours}
     if not is_running:
         run.own += (name,)
         run.arrays[name] = run.handle[name]

@@ -18,6 +18,8 @@ def _drop(world, node, kind, detail, call, is_meant, ordinary):
                 if is_meant(step, hour):
                     held = {value for at, value in seen.cells.items() if at[0] == step}
                     is_live = hour not in run.withdrawn_hours and held - run.given_up
+                    if run.style == "ahead" and "dates" in kind and step not in seen.published:
+                        is_live = False  # Its time may be unwritten, and only read as the first.
                     (drops if is_live else may_drop).add((f"{run.path}/{name}", step))
     ordinary &= isinstance(node, Run) and is_plain(world, node) and not node.withdrawn_hours
     world.attempt(
