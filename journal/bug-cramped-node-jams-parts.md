@@ -11,6 +11,10 @@ the same, but many small parts that wait for one commit were not, and write-back
 **Fix.** If writers wait on such a node, and uncommitted pieces have held a quarter of its journal for two seconds, it doubles the journal as it
 would for a large write. Either the parts fit, or the disk fails and other nodes stand in.
 
+**A gap in the fix.** The same tester found that one tiny part stopped all writers, if it kept a segment from before the disk filled
+(`filling-disk-and-one-open-part-stop-all-writers`). The unused room in segments now counts too.
+`BulkLoad.GoesOnWithoutANodeWhoseDiskFillsBehindOneSmallPart` shows it.
+
 **Left.** While the archive is away, a node with little room still stops all writers sooner than the others would.
 
 **Test.** `BulkLoad.OfPartsForOneCommitGoesOnWithoutANodeWhoseFileSystemIsTooSmall`. The script passed with 20 and with 120 MiB left.

@@ -148,6 +148,25 @@ TEST_P(BulkLoad, OfPartsForOneCommitGoesOnWithoutANodeWhoseFileSystemIsTooSmall)
   EXPECT_EQ(world_.Run(Commit(client_, whole)).status().message(), "");
 }
 
+// The part keeps a segment that is larger than the whole journal may now be.
+TEST_P(BulkLoad, GoesOnWithoutANodeWhoseDiskFillsBehindOneSmallPart) {
+  scenario_.cluster.node_options().disk_bytes = 64 * kGiB;
+  for (Machine& machine : scenario_.cluster.machines) scenario_.cluster.Kill(machine, 1s);
+  world_.RunFor(10s);
+  scenario_.cluster.archive.put_rate_bytes_per_s = 100 * kRate;
+  const BoxWrite part{
+      id_, {{0, 1}, {0, step_bytes_, step_bytes_ / 6}}, std::as_bytes(std::span(cells_).first(6))};
+  ASSERT_TRUE(world_.Run(Prepare(client_, {.writes = {part}})).ok());
+  for (std::int64_t step = 1; step < 60 * kMiB / step_bytes_; ++step) Write(step);
+  world_.Run(scenario_.testbed.Flush());
+  SimDisk& disk = scenario_.cluster.machines.back().disk;
+  for (int i = 0; i < 200; ++i) {
+    disk.conditions.capacity_bytes = std::min(disk.conditions.capacity_bytes, disk.used_bytes());
+    world_.RunFor(50ms);
+  }
+  EXPECT_LT(Write(1), 15s);
+}
+
 TEST_P(BulkLoad, GetsTheCachesRoomOnceOtherFilesOrAQuotaHaveTakenTheRest) {
   std::int64_t step = 0;
   for (const bool is_quota : {false, true}) {

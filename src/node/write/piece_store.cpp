@@ -387,7 +387,10 @@ void PieceStore::WidenIfJammed() {
     if (held.committed == Version{} && held.staged_at <= version)
       waiting_bytes += held.slot.size_bytes + kFramingBytes;
   }
-  if (waiting_bytes > capacity_bytes() / kJamDivisor) share_.Expect(2 * capacity_bytes());
+  // They also keep what is left of their segments, which may be from a larger journal.
+  const std::int64_t kept_bytes = waiting_bytes + journal_.used_bytes() - held_bytes();
+  if (waiting_bytes > 0 && kept_bytes > capacity_bytes() / kJamDivisor)
+    share_.Expect(2 * std::max(capacity_bytes(), journal_.used_bytes()));
 }
 
 // A segment is freed only with its last piece. So a few pieces that stay would keep the whole
