@@ -19,4 +19,5 @@ manifest would have given snapshots fill from a cached chunk.
 old name is refused, with the advice to use `--replace`, so that half of the script still fails. Accepting it would let a job that follows
 the store publish withdrawn steps again.
 
-**Test.** `test_a_file_that_the_restart_wrote_again_spoils_no_other_steps` in `tests/python/test_attach.py`.
+**Test.** `test_a_file_that_the_restart_wrote_again_spoils_no_other_steps` in `tests/python/test_attach.py`. The test after it, of a Zarr store,
+is expected to fail.

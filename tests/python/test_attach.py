@@ -526,6 +526,15 @@ def test_a_file_that_the_restart_wrote_again_spoils_no_other_steps(
         assert run.latest() == restart - 1
 
 
+@pytest.mark.xfail(strict=True, raises=upwell.DataLoss, reason="it is taken for a followed store")
+def test_a_store_that_the_restart_wrote_again_takes_its_withdrawn_steps(attach, tmp_path):
+    last = at_hours(tmp_path / "last.zarr", [12, 18], 0)
+    attach([at_hours(tmp_path / "first.zarr", [0, 6], 0), last]).unpublish(2)
+    shutil.rmtree(last)
+    run = attach(at_hours(last, [12, 18], 100), append=True, finished=True)
+    assert run["a"][:, 0].tolist() == [0, 6, 112, 118]
+
+
 def test_what_a_store_has_gained_never_takes_withdrawn_steps(attach, tmp_path):
     data = xr.Dataset({"a": (("time", "x"), np.ones((4, 2)))})
     data.to_zarr(path := tmp_path / "in.zarr", encoding={"a": {"chunks": (1, 2)}})
