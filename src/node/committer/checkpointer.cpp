@@ -193,14 +193,23 @@ bool Checkpointer::CheckpointIsDue() const {
 Answered<HoldMethod> Checkpointer::Hold(const pb::HoldRequest& request) {
   if (!log_.IsCommitter() && request.pass_on())
     co_return co_await appender_.PassOn<HoldMethod>(request);
+  HoldFor(1ms * std::clamp<std::int64_t>(request.age_ms(), 0, kLongestHold / 1ms));
+  Answer<pb::HoldResponse> answer;
+  answer.message.set_again_ms(options_.write_window / kHoldsPerWindow / 1ms);
+  co_return answer;
+}
+
+void Checkpointer::HoldSince(Version began) {
+  const auto later = std::ranges::partition_point(
+      positions_, [&](const auto& was) { return was.second <= began; });
+  HoldFor(later == positions_.end() ? 0s : std::min<Duration>(Now() - later->first, kLongestHold));
+}
+
+void Checkpointer::HoldFor(Duration age) {
   const Duration period = options_.write_window / kHoldsPerWindow;
-  const Duration age = 1ms * std::clamp<std::int64_t>(request.age_ms(), 0, kLongestHold / 1ms);
   // Rounded, so that one job's requests share an entry, and the entries are few.
   const MonotonicTime from = Now() - age;
   holds_[from - from.time_since_epoch() % period] = Now() + options_.write_window;
-  Answer<pb::HoldResponse> answer;
-  answer.message.set_again_ms(period / 1ms);
-  co_return answer;
 }
 
 Duration Checkpointer::WriteWindow() {

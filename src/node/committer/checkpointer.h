@@ -41,6 +41,8 @@ class Checkpointer {
 
   // Lets a job that prepares parts for long still commit them. The bounds on the log come first.
   Answered<HoldMethod> Hold(const pb::HoldRequest& request);
+  // The same for a window from now, for parts that began at this position.
+  void HoldSince(Version began);
 
   // Whether further changes must wait for a trim. An etcd that fills stays shut until it is mended.
   bool LogIsFull() const;
@@ -57,6 +59,7 @@ class Checkpointer {
   const Status& trouble() const { return trouble_; }
 
  private:
+  void HoldFor(Duration age);
   Duration WriteWindow();
   Version DueWriteHorizon();
   Task<> AdvanceHorizon();

@@ -351,9 +351,12 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool
 
 std::optional<pb::CommitResponse> CommitService::HoldBack(const pb::Change& change,
                                                           const Origin& from) {
-  if (WritesCells(change) && (TooMuchIsUnarchived(log_.machine().unarchived(), options_) ||
-                              checkpointer_.backlog().IsSpent())) {
+  if (WritesCells(change) &&
+      (TooMuchIsUnarchived(log_.machine().unarchived(), options_) ||
+       !queue_.Admit(IdOf(change), !checkpointer_.backlog().IsSpent(), Now()))) {
     checkpointer_.Want(log_.state().version);
+    // Other writes start again if they grow too old, but tickets cannot.
+    if (!change.prepared_ids().empty()) checkpointer_.HoldSince(Version{change.began()});
     pb::CommitResponse response =
         NotNow("the archive is behind: too many writes are waiting for it");
     response.set_last_archived(Raw(checkpointer_.last_archived()));

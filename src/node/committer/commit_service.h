@@ -11,6 +11,7 @@
 #include "node/committer/checkpointer.h"
 #include "node/committer/collectives.h"
 #include "node/committer/log_shares.h"
+#include "node/committer/writer_queue.h"
 #include "node/common/options.h"
 #include "node/common/pacer.h"
 #include "node/lease/reader_leases.h"
@@ -82,6 +83,7 @@ class CommitService {
   Collectives collectives_;
   Histogram times_;
   WriteChecker checker_;
+  WriterQueue queue_;
   Receipts receipts_{options_.peer_token};
   LogShares shares_{options_.write_window + options_.checkpoint_interval};
   absl::flat_hash_map<WriteId, Version> asked_again_;  // See `Gather`. By the parts' ids.
