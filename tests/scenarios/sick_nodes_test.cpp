@@ -453,6 +453,22 @@ TEST(Sabotage, OfQuarantine) {
 }
 #endif
 
+TEST(HungDisk, IsNamedByStatusUntilItIsBack) {
+  for (const int nodes : {2, 3}) {
+    Scenario scenario(Scenario::Nodes(nodes));
+    SimDisk& disk = scenario.cluster.machines[1].disk;
+    const auto problems = [&] {
+      return scenario.world.Run(GetStatus(scenario.testbed.client))->nodes.at(1).problems;
+    };
+    disk.conditions.latency = {30s, 30s};
+    scenario.world.RunFor(10s);
+    EXPECT_EQ(std::ranges::count(problems(), "its disk hangs"), 1);
+    disk.conditions = {};
+    scenario.world.RunFor(30s);
+    EXPECT_EQ(std::ranges::count(problems(), "its disk hangs"), 0);
+  }
+}
+
 // The sick node stays a member, since it is needed for reads.
 TEST(TwoMachines, TakeEditsWhileOneDiskIsDeadOrHung) {
   for (const SimDisk::Conditions& sick :

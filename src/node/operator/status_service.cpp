@@ -7,6 +7,7 @@ namespace upwell {
 namespace {
 
 constexpr Duration kLogMemberWait = 1s;  // Within the time that a client waits for a status.
+constexpr int kHungDiskTimeouts = 5;     // Load alone may make a disk lag for a few.
 constexpr std::size_t kMaxLossesNamed = 16;
 
 }  // namespace
@@ -104,6 +105,8 @@ void StatusService::AddProblems(pb::StatusResponse& status, const Rights& rights
         fmt::format("it lacks {} pieces of recent writes, and is asking its peers", missing));
   }
   report("its disk has failed", pieces_.DiskHealth());
+  if (pieces_.DiskLag() > kHungDiskTimeouts * options_.failure_timeout)
+    status.add_problems("its disk hangs");
   report("it cannot use the archive", pulse_.trouble());
   report("the archive hangs", archive_.silence());
   if (archive_.silence().ok()) report("reads are being refused", admission_.trouble());

@@ -77,6 +77,8 @@ class PieceStore {
   std::int64_t CountUncopied() const;
   // Why the disk cannot be written or read, if it cannot.
   Status DiskHealth() const;
+  // How long the disk has had its oldest job.
+  Duration DiskLag() const { return std::max(journal_.lag(), probe_.lag()); }
 
   bool WantsCheckpoint() const;
   // Why a writer has lately had to wait for room, if one has.
