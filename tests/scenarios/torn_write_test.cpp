@@ -17,8 +17,8 @@ constexpr DurationRange kSlow{200ms, 200ms};
 
 // The operation under test comes from the host "user". `owner` owns its first chunk.
 struct Play : Scenario {
-  explicit Play(bool wide)
-      : Scenario(Nodes(kOwners)),
+  explicit Play(bool wide, std::uint64_t seed = 1)
+      : Scenario(Nodes(kOwners), seed),
         box(wide ? whole_step : one_chunk),
         user(AddUser("user")),
         owner(*Keepers()[0]),
@@ -190,6 +190,19 @@ TEST_P(TornWrite, IsSeenWholeOrNotAtAll) {
   GetParam().stage.run(play);
   GetParam().mishap.run(play);
   Conclude(play, write);
+}
+
+// For some seeds it stages on new members first, and then finds its piece on a disk that had it.
+TEST(APieceFromBeforeAPowerCut, DoesNotMakeItsWriteTooOld) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Play play(/*wide=*/false, seed);
+    const Future<Status> write = play.Write(play.user, play.box);
+    std::ranges::find(kWriteStages, std::string_view("WrittenButNotSynced"), &Step::name)
+        ->run(play);
+    std::ranges::find(kMishaps, std::string_view("CrashOfAllNodes"), &Step::name)->run(play);
+    Conclude(play, write);
+  }
 }
 
 class TornRead : public testing::TestWithParam<Case> {};

@@ -161,6 +161,8 @@ Task<Version> Attempt::Combine() {
 }
 
 Task<Status> Attempt::Stage() {
+  const std::uint64_t asked_at =
+      proposed_ && !doubt_.clear() ? std::max(message_.began(), message_.asked_at()) : 0;
   if (!message_.parts().empty()) {
     const bool may_give_way = !proposed_ && doubt_.clear();
     UPWELL_CO_TRY(co_await staging_.Complete(may_give_way ? &reservations_ : nullptr));
@@ -169,7 +171,10 @@ Task<Status> Attempt::Stage() {
     if (!doubt_.clear() && !Sabotaged("forget-combined-try"))
       message_.set_began(std::min(message_.began(), Raw(combined_at_)));
   }
-  if (message_.has_share()) message_.set_asked_at(message_.began());  // 0.3.0 does not say.
+  // A disk that returns may have had its pieces for longer. That must not make this request expire
+  // before the one that is in doubt. A rank always says when it asked, which one of 0.3.0 does not.
+  const bool says = message_.has_share() || asked_at > message_.began();
+  message_.set_asked_at(says ? std::max(asked_at, message_.began()) : 0);
   if (message_.prepared().empty()) co_return Status();
   UPWELL_CO_TRY(co_await CompletePrepared(client_, message_, retry_));
   message_.set_asked_at(Raw(co_await client_.RecentPosition()));
