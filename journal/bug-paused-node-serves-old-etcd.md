@@ -7,7 +7,8 @@
 **Cause.** Only a node that started asked witnesses and the archive. A running one only checked that the log was as long as its own copy.
 
 **Fix.** After two failure timeouts without a barrier, a node checks the log against the archive's pulses before a barrier from etcd counts, and before
-it appends. If the archive does not answer, it goes on and checks later. Each new committer also checks within 2 s, in case its clock had stopped.
+it appends. If the archive does not answer, it goes on and checks later. A pause that stops the clock leaves no gap, so a new committer checks too, and so does one
+that has expelled most of the nodes. The first fix lacked the latter, and a committer that had been frozen then went on for good.
 
 **Rejected.** A roll call after each gap, as at a start. With a rack down, or two dead machines of a hundred, any stall of etcd would then stop the cluster.
 

@@ -334,6 +334,14 @@ TEST_P(OldLogAndPause, TheNodeThatWakesNeitherServesNorAppends) {
   EXPECT_EQ(cluster_.log.last_batch(), end);
 }
 
+TEST_P(OldLogAndPause, TheNodeWhoseClockStoodStillStopsSoon) {
+  paused_.process->Freeze();
+  GoOnAndBack();
+  paused_.process->Resume();
+  scenario_.world.RunFor(10s);
+  ExpectAllStop("");
+}
+
 INSTANTIATE_TEST_SUITE_P(OldLog, OldLogAndPause,
                          testing::Combine(testing::Bool(), testing::Bool()));
 

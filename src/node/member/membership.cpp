@@ -22,6 +22,14 @@ bool MayPass(const Status& status) {
          status.code() == Code::kIoError || status.code() == Code::kNoSpace;
 }
 
+bool MostAreDown(const LogState& state) {
+  std::int64_t majority = 0;
+  for (const auto& [id, node] : state.nodes) {
+    if (!node.drained) majority += state.InGoodStanding(node.member) ? 1 : -1;
+  }
+  return majority < 0;
+}
+
 }  // namespace
 
 int DefaultShardCount(std::int64_t nodes) {
@@ -52,6 +60,11 @@ void Membership::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
   // A pause that stopped its clock leaves no gap, and a node that is alone then takes over.
   if (record.has_lead() && log_.IsCommitter()) archive_seen_ = false;
+  // If it led already, it expels the others. It must look before the old log has grown long.
+  if (record.has_expel() && log_.IsCommitter() && MostAreDown(log_.state())) {
+    archive_seen_ = false;
+    log_in_doubt_.NotifyAll();
+  }
   if (nonce_ != 0 && record.register_member().nonce() == nonce_) {
     if (applied.outcome.status.code() == Code::kPermissionDenied) exit_.Set(NodeExit::kDrained);
     if (!applied.outcome.status.ok()) return;
@@ -145,7 +158,7 @@ Task<Status> Membership::RecheckLog() {
 
 Task<> Membership::CheckLogOnceArchiveAnswers() {
   for (;;) {
-    co_await Sleep(kPulsePeriod);
+    co_await log_in_doubt_.Wait(Now() + kPulsePeriod);
     if (!archive_seen_) std::ignore = co_await RecheckLog();
   }
 }

@@ -73,6 +73,7 @@ class Membership {
   bool empty_disk_ = false;
   bool stopping_ = false;
   bool archive_seen_ = false;
+  Signal log_in_doubt_;
   NodeId id_{};  // Known once it has registered.
   std::uint64_t nonce_ = 0;
 };
