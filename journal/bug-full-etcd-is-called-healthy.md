@@ -12,7 +12,8 @@ refuses for its size gives way to an empty one, so that no earlier try of it can
 
 A restart of a member needed a `put`, which a full etcd refuses, and now deletes a missing key instead. The quota of Upwell's own
 members is now 8 GiB. By arithmetic, 512 MiB of small batches and two copies of a catalog of 512 MiB do not fit in 2 GiB. That
-was not run.
+was not run at the limits. In single smaller runs, a write that had a batch to itself took 348 bytes of etcd's file before any compaction. And a catalog of
+63 MiB that was rewritten at 27 MiB/s for 100 s, with a `write_window` of 2 s, took the file to 498 MiB.
 
 **Cost.** None while etcd works.
 

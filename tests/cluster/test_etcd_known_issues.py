@@ -1,5 +1,8 @@
 """What still goes wrong around etcd. The README's known issues describe each."""
 
+import contextlib
+import shutil
+import signal
 import subprocess
 
 import pytest
@@ -45,3 +48,37 @@ def test_no_node_serves_snapshots_of_all_disks_but_one(cluster, tmp_path):
     except package.Error:
         return
     assert value == 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="it sees what a last survivor sees")
+def test_a_node_that_wakes_on_an_old_log_serves_nothing_while_the_archive_is_away(tmp_path):
+    site = Deployment(tmp_path)
+
+    def restart_etcd(meanwhile):
+        for machine in (1, 2, 3):
+            site.stop("etcd", machine)
+        for machine in (1, 2, 3):
+            meanwhile(tmp_path / f"etcd-{machine}", tmp_path / f"copy-{machine}")
+            site.start("etcd", machine)
+
+    def put_back(folder, copy):
+        shutil.rmtree(folder)
+        copy.rename(folder)
+
+    def connect(machine):
+        address = f"{site.host(machine)}:{site.port}"
+        return package.connect(address, credentials=site.credentials("admin"), timeout=30)
+
+    try:
+        site.found()
+        site.running["node", 1].send_signal(signal.SIGSTOP)
+        restart_etcd(lambda folder, copy: subprocess.run(["cp", "-a", folder, copy], check=True))
+        connect(2).create_group("new")
+        (tmp_path / "archive").rename(tmp_path / "away")
+        restart_etcd(put_back)
+        wait_until(lambda: None not in (site.running["node", other].poll() for other in (2, 3)))
+        site.running["node", 1].send_signal(signal.SIGCONT)
+        with contextlib.suppress(package.Error):
+            assert "new" in connect(1)
+    finally:
+        site.scrap()
