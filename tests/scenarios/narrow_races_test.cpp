@@ -14,7 +14,7 @@ namespace {
 
 // The new members have no intents, so they would answer from the past until the log reaches them.
 std::string CommitArrivesAfterAHandoff() {
-  Scenario scenario(Scenario::Nodes(5));
+  Scenario scenario(Scenario::Nodes(6));
   User& writer = scenario.AddUser("writer");
   scenario.Hold([](const Message& m) { return m.Calls<CommitMethod>(); });
   const Future<Status> write = scenario.Write(writer, scenario.whole_step);
@@ -24,17 +24,16 @@ std::string CommitArrivesAfterAHandoff() {
   for (Machine* keeper : scenario.Keepers()) scenario.world.Run(scenario.testbed.Drain(*keeper));
   scenario.AwaitWhole();
   // The committer never lags, so it must not be the new owner.
-  if (Machine* owner = scenario.Keepers().front(); owner == &scenario.Committer()) {
-    scenario.world.Run(scenario.testbed.Drain(*owner));
-    scenario.AwaitWhole();
-  }
-  EXPECT_NE(scenario.Keepers().front(), &scenario.Committer());
+  Machine* lagging = nullptr;
+  for (std::int64_t tile = 0; lagging == nullptr || lagging == &scenario.Committer(); ++tile)
+    lagging = scenario.Keepers(tile / 8, tile % 8).front();
 
   User& reader = scenario.AddUser("reader");
   const std::string committer = scenario.Committer().host;
   // Its connections are then open.
   EXPECT_TRUE(scenario.Await(scenario.Read(reader, {{1, 2}, {0, 10}, {0, 16}})).ok());
-  scenario.Hold([&](const Message& m) { return m.from == committer && m.to.starts_with('n'); });
+  // Only the owner lags, since a commit waits until a second machine has seen it.
+  scenario.Hold([&](const Message& m) { return m.from == committer && m.to == lagging->host; });
   writer.process.Resume();
   EXPECT_TRUE(scenario.Await(write).ok());
   for (std::int64_t row = 0; row < 10; row += 2) {
@@ -100,24 +99,30 @@ std::string StepIsDroppedAndItsPastIsRead() {
   Scenario scenario(Scenario::Nodes(2));
   World& world = scenario.world;
   Testbed& testbed = scenario.testbed;
+  auto& archive = scenario.cluster.archive;
   const Box chunk{{1, 2}, {0, 2}, {0, 2}};
   User& present = scenario.AddUser("present");
   User& past = scenario.AddUser("past");
   const TakenSnapshot snapshot = *world.Run(testbed.witness.Snapshot(testbed.client, "old"));
   past.handle = *world.Run(testbed.witness.Open(testbed.client, scenario.array, snapshot));
+  world.Run(testbed.Flush());
+  const auto older = archive.objects;
   EXPECT_TRUE(scenario.Await(scenario.Write(present, chunk)).ok());
   world.Run(testbed.Flush());
   EXPECT_TRUE(world.Run(Evict(testbed.client, true)).ok());
-  world.RunFor(200ms);  // For the collector, so that the outage holds up nothing but the read.
 
-  scenario.cluster.archive.conditions = {.away = true, .time_to_fail = {2s, 2s}};
+  // The load waits for the newer image's pack until that has been collected.
+  for (const auto& [name, bytes] : archive.objects) {
+    if (name.starts_with("shards/") && !older.contains(name)) archive.hung.insert(name);
+  }
   const Future<Status> read = scenario.Read(present, chunk);
   world.RunFor(10ms);
-  scenario.cluster.archive.conditions = {};
   EXPECT_TRUE(world.Run(testbed.witness.Drop(testbed.client, scenario.array, 1)).ok());
   world.Run(testbed.Flush());
+  world.RunFor(500ms);
   EXPECT_TRUE(scenario.Await(scenario.Read(past, chunk)).ok());
   EXPECT_FALSE(read.ready());
+  archive.hung.clear();
   (void)scenario.Await(read);
   return scenario.Finish();
 }

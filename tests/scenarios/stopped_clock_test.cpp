@@ -184,16 +184,17 @@ TEST(SecondClock, ALatePeerCostsNoSecondQuestionAndNoBarrier) {
   scenario.Release();
 }
 
-// A reader on the first node's machine holds one of that node's chunks under a lease.
+// A reader on one node's machine holds one of that node's chunks under a lease.
 struct Holder {
   // Each letter is one node's machine, and its kernel.
   explicit Holder(std::string_view machines, std::string_view kernels = "",
-                  const NodeOptions& options = {})
+                  const NodeOptions& options = {}, int index = 0)
       : scenario([&] {
           NodeOptions nodes = Scenario::Nodes(static_cast<int>(machines.size()));
           nodes.failure_timeout = options.failure_timeout;
           return nodes;
-        }()) {
+        }()),
+        node(*std::next(scenario.cluster.machines.begin(), index)) {
     for (Machine& each : scenario.cluster.machines) {
       each.shared_name = machines.substr(each.index, 1);
       if (!kernels.empty()) each.boot_id = kernels.substr(each.index, 1);
@@ -256,7 +257,7 @@ struct Holder {
   }
 
   Scenario scenario;
-  Machine& node = scenario.cluster.machines.front();
+  Machine& node;
   std::int64_t row = 0;
   std::int64_t column = 0;
   Box chunk;
@@ -269,7 +270,11 @@ struct Holder {
 bool HeldCellsSurvivePause() { return Holder("abcd").SurvivesOverwrite(); }
 
 // The edit waits out the lease, but the node is not expelled.
-bool HeldCellsSurviveDrop() { return Holder("abcd", "", {.failure_timeout = 5s}).SurvivesDrop(); }
+bool HeldCellsSurviveDrop() {
+  Holder holder("abcd", "", {.failure_timeout = 5s}, /*index=*/3);
+  EXPECT_NE(&holder.scenario.Committer(), &holder.node);  // Its successor would expel it.
+  return holder.SurvivesDrop();
+}
 
 // The first machine still owns the chunk when it is paused, since the newcomers cannot mirror it.
 bool CellsHeldBeforeAJoinSurvivePause() {
