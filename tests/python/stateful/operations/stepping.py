@@ -36,6 +36,15 @@ def _next_step(world, run):
     return max((lead.step_of(hour) for hour in live), default=-1) + 1
 
 
+def _may_give(world, run, hours):
+    """A dropped step's time can be given again only if all before it went, and later ones stay."""
+    for seen in world.variables(run).values():
+        first_kept = min(set(range(len(seen.hours))) - seen.dropped, default=0)
+        if any(step >= first_kept and seen.hours[step] in hours for step in seen.dropped):
+            return False
+    return True
+
+
 def _c_handles(world, run):
     """Opened at their first use, and kept."""
     if run not in world.kept:
@@ -75,10 +84,7 @@ def append_to(world, random, run, via, count, hours=None, step=None):
     careful, variables = hours is None and step is None, world.variables(run)
     hours = hours or _next_hours(world, random, run, count)
     ordinary = careful and is_plain(world, run) and run.style != "ahead"
-    # A dropped step's time can be given again only if all before it went too, and later ones stay.
-    for seen in variables.values():
-        kept = [step for step in range(len(seen.hours)) if step not in seen.dropped]
-        ordinary &= all(s < min(kept, default=0) for s in seen.dropped if seen.hours[s] in hours)
+    ordinary &= _may_give(world, run, hours)
     names = run.own if via == "C" or random.random() < 0.8 else tuple(variables)
     blocks, writes = world.cells(run.path, names, hours)
     labels = [stored_time(run, hour) for hour in hours]
@@ -221,7 +227,8 @@ def resize(world, random):
 
     call = lambda: group.resize(time={"time": labels})
     detail = f"{run.path} hours {hours}"
-    world.attempt("resize", detail, call, ordinary=is_plain(world, run), then=then)
+    ordinary = is_plain(world, run) and _may_give(world, run, hours)
+    world.attempt("resize", detail, call, ordinary=ordinary, then=then)
     if run.path and random.random() < 0.5:
         _write(world, random, run, hours[0])
 
