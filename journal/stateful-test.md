@@ -78,7 +78,7 @@ Sequences that find nothing are longer. With 10 to 14 workers they ran at 2.6 to
 | Just after 27ddb41 | 212, from 20000 | 1, in the model: it wanted a withdrawn step dropped because another step had its time (seed 20147) |
 | ded0d19, on 102 machines for 9 minutes | 97,202, from 1000000 | **164**, in 2.2 million calls |
 
-None of those is a cell under a wrong label. They are open: we read the shortest few of each kind, and changed neither the rules nor the model.
+None of those is a cell under a wrong label. We read the shortest few of each kind, and [went back to them later](#the-kinds-that-were-left).
 The counts are of the 140 reports among the first 92,000 sequences, where each machine gave one report for each kind.
 
 | Kind | Reports | Seed | What the shortest ones show |
@@ -102,3 +102,25 @@ Two leads from reading the code were judged with them.
   window is meant to keep, so the manual now says what happens.
 - `rename` can move one run's `time` beside cells that have no labels. That is how a user gives them labels, as creating the array there would be,
   so it stays. This was not run.
+
+## The kinds that were left
+
+The seeds in the table were played again, apart from the cycle's. Two no longer found anything (1390006 and 1420593). One was a bug, and is
+[fixed](bug-restart-misses-drop.md) (1710580). In the others the cluster did what the manual says, and the model now allows it:
+
+- A member with a window of its own does not hold back its ensemble's (1900502).
+- A withdrawn step whose hour has been published at another step may lose its cells, or stay dropped (1750507, 1330191).
+- A step that a resize has given its old time is still withdrawn, also for a variable that joins then (1160517, 1890586).
+- A drop by date may spare an unpublished step of a dataset that was made ahead, whose time may never have been written (1500047).
+- An append or a resize is refused the time of a dropped step, unless all before it went and later ones stay (3000005, 5000019). That refusal is new.
+
+Only these seeds were played, and not all 164. The fresh runs below had three or four workers on a loaded machine, at under one sequence a second.
+
+| Code | Seeds | Findings |
+| --- | --- | --- |
+| Before those changes to the model | 33, from 3000000 | 1, the new refusal of an append |
+| Just before 5713d1b6 | 238, from 4000000 | 0 |
+| 5713d1b6 | 426, from 5000000 | 3, all refusals of a resize. With the model's last change, 5000019 and the 150 seeds from 5000120, about where the other two came, find nothing. |
+| 5713d1b6, with that change | 182, from 6000000 | 0 |
+
+That is 879 fresh sequences, far from the 100,000 that were asked for. The long run found something once in 600, so these cannot show that the rare kinds are gone.
