@@ -1,4 +1,7 @@
 // What every `Archive` must do.
+#include <fstream>
+#include <thread>
+
 #include "base/units.h"
 #include "host/services/open_archive.h"
 #include "sim/runtime/archive.h"
@@ -131,6 +134,11 @@ TEST(DirectoryArchive, OneThatHasVanishedIsNotMadeAgain) {
 
 TEST(DirectoryArchive, AnObjectThatHangsStopsNeitherOtherReadsNorClosing) {
   InDirectory on;
+  const auto threads = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/task"));
+  };
+  std::thread([] {}).join();  // A sanitizer starts one of its own with the first.
+  const auto threads_at_first = threads();
   Must(on.Run(on.archive->Put("sound", {Bytes::Copy("cells")})));
   const std::filesystem::path fifo = on.scratch / "archive/hung";
   ASSERT_EQ(mkfifo(fifo.c_str(), 0600), 0);
@@ -142,6 +150,10 @@ TEST(DirectoryArchive, AnObjectThatHangsStopsNeitherOtherReadsNorClosing) {
   };
   ASSERT_TRUE(on.Run(read_beside()));
   on.archive.reset();
+
+  // The threads that were left behind end once the object answers.
+  const std::fstream writer(fifo, std::ios::in | std::ios::out);
+  while (threads() > threads_at_first) std::this_thread::sleep_for(10ms);
 }
 
 TEST(DirectoryArchive, APinFollowsItsDirectoryAndTellsItFromACopy) {
