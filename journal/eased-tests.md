@@ -25,6 +25,14 @@ Three stories were changed when a new message gave every story other dice. A mod
 | `FalseDeath.CostsAnArrayThatNeverGrowsOnlyAFewBarriers` | It paused between all reads. | That was weaker: the pause saves a barrier, and the limit stayed at five. Without it, 3 of 30 seeds take six, since reads race with the lease's record. It now pauses only while warming up, allows four, and then reads without a pause and allows none. |
 | `LostCells.ARepairDoesNotTakeARemnantForTheImageThatMendedIt` | It flushed once more. | That was as strict, but only luck: 4 of 30 seeds still failed, against 7. In the one that was traced, a cache had the mended image again after the power cut, and the repair rightly used it. The story now empties the disks, and passes for 20 seeds with leases and without. |
 
+Three stories stopped catching their planted bugs, and were changed until they caught them again.
+
+| Story | Why it missed | Now |
+| --- | --- | --- |
+| `CommitArrivesAfterAHandoff` | It made all followers lag, and a commit now waits for one of them. | One owner lags. |
+| `StepIsDroppedAndItsPastIsRead` | The load was asked for again, and found its pack. | The pack hangs until it has been collected. |
+| `HeldCellsSurviveDrop` | The paused node had become the committer, so it was expelled. | It pauses another node, and asserts that. |
+
 That model also changed these, and another has yet to check them.
 
 | Test | What changed, and why |

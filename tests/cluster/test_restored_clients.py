@@ -77,3 +77,51 @@ def test_a_stream_gives_no_cells_that_a_recovery_has_undone(make_cluster):
 
     array[:, 0] = 3
     assert [block.tolist() for block in blocks] == [[3] + [1] * 15] * 8
+
+
+def put_back(cluster, copy):
+    cluster.down()
+    for path in copy.iterdir():
+        if path.is_dir():
+            shutil.rmtree(cluster.dir / path.name)
+            shutil.copytree(path, cluster.dir / path.name, symlinks=True)
+    cluster.up()
+
+
+def take_copy(cluster, copy):
+    cluster.down()
+    shutil.copytree(cluster.dir, copy, symlinks=True)
+    cluster.up()
+    return copy
+
+
+@pytest.mark.xfail(reason="ids go back with the log", strict=False)
+def test_a_handle_means_no_other_array_after_all_disks_are_put_back(cluster, tmp_path):
+    copy = take_copy(cluster, tmp_path / "copy")
+    mine = cluster.connect(timeout=20).create_array("mine", (4,), "int32")
+    mine[:] = 1
+    put_back(cluster, copy)
+    theirs = cluster.connect(timeout=21).create_array("theirs", (4,), "int32")
+    for _ in range(300):  # The log grows as long as it was.
+        theirs[:] = 7
+
+    with pytest.raises(upwell.NotFound):
+        mine[:]
+    with pytest.raises(upwell.NotFound):
+        mine[:] = 2
+    assert theirs[:].tolist() == [7] * 4
+
+
+@pytest.mark.xfail(reason="the new connection shares the old one's view", strict=False)
+def test_connecting_again_helps_after_all_disks_are_put_back(cluster, tmp_path):
+    old = cluster.connect()
+    sea = old.create_array("sea", (4,), "int32")
+    copy = take_copy(cluster, tmp_path / "copy")
+    for count in range(1000):
+        sea.attrs["count"] = count
+    assert old["sea"].attrs["count"] == 999
+    put_back(cluster, copy)
+
+    with pytest.raises(upwell.Unavailable, match="connect again"):
+        old["sea"]
+    assert dict(cluster.connect()["sea"].attrs) == {}
