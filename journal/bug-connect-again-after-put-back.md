@@ -1,4 +1,4 @@
-# Open: connecting again does not help after a whole cluster is put back
+# Connecting again did not help after a whole cluster was put back
 
 **Found** by a tester, which was a model, in the unreleased 0.4.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** It gets the old connection's pool, which has seen a later catalog.
 
-**Fix.** None has been tried.
+**Fix.** A pool that has seen the catalog go back is not handed out again.
 
-**Test.** `test_connecting_again_helps_after_all_disks_are_put_back` in `tests/cluster/test_restored_clients.py`, expected to fail.
+**Cost.** None.
+
+**Test.** `test_connecting_again_helps_after_all_disks_are_put_back` in `tests/cluster/test_restored_clients.py`, which failed before.

@@ -1,4 +1,4 @@
-# Open: after a whole cluster is put back, an old handle means another array
+# After a whole cluster was put back, an old handle meant another array
 
 **Found** by a tester, which was a model, in the unreleased 0.4.0.
 
@@ -7,6 +7,9 @@ Somebody makes another array of that shape, and the handle reads and overwrites 
 
 **Cause.** Ids come from a counter, which goes back with the log. The cluster's id and life stay the same, so the connection is accepted.
 
-**Fix.** None has been tried. Ids could jump by a random amount at each start after a full stop, as they do in a recovery.
+**Fix.** Whenever a known node registers again, the counter jumps by a random amount below 2^26, which the registration carries. A copy cannot
+run without that. The log cannot tell a full stop from other restarts, so all count.
 
-**Test.** `test_a_handle_means_no_other_array_after_all_disks_are_put_back` in `tests/cluster/test_restored_clients.py`, expected to fail.
+**Cost.** One field in a registration, once all nodes run 0.4.0. A given old id recurs with a chance of about one in 67 million for each new array.
+
+**Test.** `test_a_handle_means_no_other_array_after_all_disks_are_put_back` in `tests/cluster/test_restored_clients.py`, which failed before.

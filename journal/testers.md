@@ -16,6 +16,28 @@ Most scenarios still turn leases on, so the default is met by few of them, and b
 
 Each find has a file `bug-NAME.md`.
 
+## Later searches
+
+| Part | Code | Finds |
+| --- | --- | --- |
+| A recorded history: 141,000 calls, 93 faults | `732398ef` | 2 by aimed tests, one of them a loss. The record had no violation. |
+| Clients and connectors | `732398ef` | 5, one of them a loss |
+| The operator's tools | `732398ef` | 4 |
+| The fixes of the archive | `6e018088` | 4 |
+| Recorded histories: 813,000 calls, about 190 faults | `3ee173f4` to `2e489596` | 6. The records had no lost, stale or torn cell. |
+| Clients and connectors, with their fixes | `3ee173f4` | 9, three of them losses |
+| The operator's tools, with their fixes | `3ee173f4` | 8, two of them losses. Four rolling upgrades from 0.3.0, with 366,000 calls, had no lost, stale or torn cell. |
+
+These are the results of the 813,000 calls, promise by promise. "Held" means that the runs exercised a promise, some only in part, and saw no violation.
+
+| Result | Promises |
+| --- | --- |
+| Held | B1, B2, B3, B4, B5, B6, B7, B11, B12, B13, B14, W1, W2, W3, W4, W5, W6, W10, W11, W13, W14, W22, R1, R2, R3, R5, R12, C1, C2, C3, C6, C7, C8, C10, C11, C16, C17, T1, T2, T3, T4, T5, T6, D2, D5, D6, D7, D8, D9, N1, N6, N9, N10, N12, O2, O3, O9, O15, O16, O19, H1, V1, V5 |
+| Broken | B15, W15, W19, O1, O4, O6, O8, O11, H2, H3, M5 |
+| Not checked | The other 181 |
+
+What broke O11 and W19 is [still open](bug-drops-keep-slices-long.md). The other breaks have fixes.
+
 ## The first history, promise by promise
 
 This is from before the fixes, and so with leases. The promises are numbered by their kind: B for the brief, W for writes, R for reads, and so on.

@@ -75,7 +75,7 @@ Result<std::shared_ptr<LanePool>> LanePool::Open(const std::string& addresses,
   return open_pools.With([&](Pools& pools) {
     std::erase_if(pools, [](const auto& pool) { return pool.second.expired(); });
     std::shared_ptr<LanePool> known = pools[key].lock();
-    if (known != nullptr && known.get() != unfit) return known;
+    if (known != nullptr && known.get() != unfit && !known->recipe_.view->went_back()) return known;
     pools[key] = fresh;
     return fresh;
   });

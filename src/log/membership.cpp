@@ -8,6 +8,9 @@
 namespace upwell {
 namespace {
 
+// An era's ids last for millions of restarts.
+constexpr std::uint32_t kMaxSkippedIds = 1U << 26;
+
 Status Outdated() { return {Code::kOutdated, "the record answers a state that has passed"}; }
 
 // An owner's caches are warm, so it gives way only to the shard's home, once that serves.
@@ -59,6 +62,9 @@ Status Register(LogState& state, const pb::Register& request) {
   NodeEntry& node = state.nodes[id];
   if (node.drained) return Error(Code::kPermissionDenied, "node {} was drained", Raw(id));
   if (node.member != MemberId{} && node.registration.nonce() == request.nonce()) return Outdated();
+  // If the whole cluster was put back to a copy, programs may hold handles to the next ids.
+  if (state.level >= Level::kRelease04 && node.member != MemberId{})
+    state.next_array += request.skipped_ids() % kMaxSkippedIds;
   (void)Expel(state, node.member);
   node.quarantine.clear();
   node.registration = request;

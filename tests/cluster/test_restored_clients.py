@@ -95,7 +95,6 @@ def take_copy(cluster, copy):
     return copy
 
 
-@pytest.mark.xfail(reason="ids go back with the log", strict=False)
 def test_a_handle_means_no_other_array_after_all_disks_are_put_back(cluster, tmp_path):
     copy = take_copy(cluster, tmp_path / "copy")
     mine = cluster.connect(timeout=20).create_array("mine", (4,), "int32")
@@ -112,7 +111,6 @@ def test_a_handle_means_no_other_array_after_all_disks_are_put_back(cluster, tmp
     assert theirs[:].tolist() == [7] * 4
 
 
-@pytest.mark.xfail(reason="the new connection shares the old one's view", strict=False)
 def test_connecting_again_helps_after_all_disks_are_put_back(cluster, tmp_path):
     old = cluster.connect()
     sea = old.create_array("sea", (4,), "int32")

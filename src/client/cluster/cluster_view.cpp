@@ -28,7 +28,10 @@ Version ClusterView::catalog_position() const {
 }
 
 Status ClusterView::NoteCatalog(Version position, Version position_when_asked) {
-  if (position < position_when_asked) return {Code::kUnavailable, std::string(kClusterWentBack)};
+  if (position < position_when_asked) {
+    went_back_ = true;
+    return {Code::kUnavailable, std::string(kClusterWentBack)};
+  }
   state_.With(
       [&](State& state) { state.catalog_position = std::max(state.catalog_position, position); });
   return {};

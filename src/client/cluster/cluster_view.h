@@ -41,6 +41,7 @@ class ClusterView {
   // a backup has been restored. `NoteCatalog` then fails, since the known shapes may be wrong.
   Version catalog_position() const;
   Status NoteCatalog(Version position, Version position_when_asked);
+  bool went_back() const { return went_back_; }  // Whether that has ever failed.
 
   // Null unless someone still holds it.
   std::shared_ptr<KnownArray> FindArray(ArrayId id) const;
@@ -70,6 +71,7 @@ class ClusterView {
   const std::vector<std::string> seeds_;
   Guarded<State> state_;
   std::atomic<int> large_reads_ = 0;
+  std::atomic<bool> went_back_ = false;
   Holders holders_;
   RetryBudget budget_;
 };

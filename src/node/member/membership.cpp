@@ -253,6 +253,8 @@ pb::Record Membership::Registration() const {
   request->set_pid(options_.pid);
   request->set_dir(options_.dir);
   request->set_nonce(nonce_);
+  if (log_.state().level >= Level::kRelease04)
+    request->set_skipped_ids(static_cast<std::uint32_t>(nonce_ >> 32));
   request->set_level(Raw(options_.release.level));
   return record;
 }
