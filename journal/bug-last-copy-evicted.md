@@ -28,5 +28,7 @@ moment after the check has the same result, since the archive holds the only dur
 also read everything twice, and stop the journal from taking the cache's room while the archive is away, which is when writers need it. The journal may also take
 the room of last copies that do not fit in the cache's least share of the disk.
 
+A check before a load evicts a block was begun all the same, and not finished. It would narrow the loss, but still let the journal take the cache's room unchecked.
+
 **Tests.** `LastCopy.*` in `tests/scenarios/last_copy_test.cpp`, `DiskCache.KeepsALastCopyForAsLongAsItIsOne`, and
 `tests/cluster/test_last_copy.py`. There, `test_a_full_cache_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met` shows what is left, and is expected to fail.

@@ -265,3 +265,18 @@ def test_a_grid_alone_does_not_replace_a_cycle_that_is_ordered_by_rows(store, na
     assert set(store[name]) == {"2027-01-05", "2027-01-06"}
     add_fields("2027-01-06")
     assert set(store[name]) == {"2027-01-06"}
+
+
+@pytest.mark.parametrize(
+    "ahead",
+    [1, pytest.param(2, marks=pytest.mark.xfail(reason="it looks like a climatology"))],
+)
+def test_a_restart_covers_an_undated_nest_that_has_run_ahead(store, name, ahead):
+    run = new_run(store, name, [])
+    nest = by_hand(run, 0, dated=False)["sst"]
+    for step in range(ahead):
+        nest.append(CELLS[step])
+    for step in range(ahead):
+        add(run, step)
+    run.unpublish(0)
+    assert nest.latest() is None
