@@ -8,8 +8,10 @@ passed over the dropped steps, so its times were in the dataset twice and out of
 **Cause.** Only steps that the present window had dropped could be gone through again. Any other dropped step was passed over, even by an
 append of that step's own time.
 
-**Fix.** An append never passes over a dropped step of its own time. If the step was dropped with all those before it, while later ones were
-kept, it is accepted and its cells are not stored, as for a window. Any other dropped step raises `Dropped`, since its cells would vanish
+**Fix.** An append never passes over a dropped step of its own time. Unless the window has freed that step, it raises `Dropped`, since its cells would vanish
 without a word. All languages share the planner that does this.
+
+**A fix that failed.** The first one accepted any step that had been dropped with all those before it, and did not store its cells. Another tester
+showed that a rerun with a finer time step then lost confirmed steps between kept ones.
 
 **Test.** `tests/python/test_restart_after_drop.py`.

@@ -234,13 +234,12 @@ class AppendPlanner {
     return start;
   }
 
-  // Cells are left out only for a time that was dropped with all those before it.
+  // Cells are left out only where the window would have freed them.
   Status CheckDropped(const SeriesArray& array, const Range& steps) const {
     if (!array.decides || coordinate_ == nullptr) return {};
-    const std::int64_t behind = StepsLeftBehind(array.dropped, array.shape[array.axis]);
     for (std::int64_t step = std::max(steps.start, array.info->expired_steps);
          step < std::min(steps.stop, length_); ++step) {
-      if (!Holds(array.dropped, step) || (step < behind && !Relabels(step, steps.start))) continue;
+      if (!Holds(array.dropped, step)) continue;
       return Error(Code::kDropped,
                    "the step of '{}' with the label {} was dropped, and cannot hold cells again; "
                    "go on with a later step",

@@ -14,11 +14,6 @@ namespace upwell {
 RangeSet WithdrawnSteps(const ArrayEntry& array);
 // The leading steps that the array's window has dropped. A model may restart from among them.
 std::int64_t ExpiredSteps(const ArrayEntry& array);
-// The leading steps that were dropped in any way while later ones were kept. A model that restarts
-// may go through them again, and their cells are not stored.
-inline std::int64_t StepsLeftBehind(const RangeSet& dropped, std::int64_t length) {
-  return dropped.runs().contains(0) && dropped.runs().at(0) < length ? dropped.runs().at(0) : 0;
-}
 
 // Each of these is part of the edit that `state` is applying.
 void NoteGrowth(const LogState& state, ArrayEntry& array, std::int64_t old_length);

@@ -1,5 +1,7 @@
 """A model that restarts from before steps that were dropped, though no window holds them now."""
 
+import contextlib
+
 import pytest
 from test_steps import add, hours_shown, new_run
 
@@ -14,27 +16,36 @@ def run(store, name):
 
 
 @pytest.mark.parametrize("by_hand", [True, False])
-@pytest.mark.parametrize("at_once", [True, False])
-def test_its_steps_keep_their_indices(run, by_hand, at_once):
+@pytest.mark.parametrize("hours", [HOURS[2:3], HOURS[2:]], ids=["one", "all"])
+def test_no_time_is_stored_twice_or_confirmed_without_its_cells(run, by_hand, hours):
     if by_hand:
         run.drop(time=slice(0, 4))
     else:
         run.retain(steps=2)
         run.retain(steps=None)
     run.unpublish(2)
-    add(run, *HOURS[2:]) if at_once else [add(run, hour) for hour in HOURS[2:]]
+    with pytest.raises(upwell.Dropped, match="12"):
+        add(run, *hours)
+    add(run, 24, 30)
     assert (run["time"][:].tolist(), hours_shown(run)) == (HOURS, [24, 30])
 
 
-def test_it_may_write_by_index(run):
+def test_a_write_by_index_is_refused(run):
     run.drop(time=slice(0, 4))
     run.unpublish(2)
-    for step in range(2, 6):
-        run["sst"][step] = HOURS[step]
-        run.publish(step)
-    assert hours_shown(run) == [24, 30]
     with pytest.raises(upwell.Dropped):
         run["sst"][3] = 0
+
+
+def test_a_finer_time_step_leaves_no_confirmed_step_out(run):
+    run.drop(time=slice(0, 3))
+    run.unpublish(0)
+    confirmed = []
+    for hour in range(0, 33, 3):
+        with contextlib.suppress(upwell.Dropped):
+            add(run, hour)
+            confirmed.append(hour)
+    assert hours_shown(run) == confirmed and confirmed[-5:] == [18, 21, 24, 27, 30]
 
 
 @pytest.mark.parametrize("dropped", [slice(2, 3), slice(0, 6)], ids=["one", "all"])

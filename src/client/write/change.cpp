@@ -229,10 +229,9 @@ Task<Result<WrittenArray>> CheckArray(Client& client, const Transaction& transac
       co_return WrittenArray{known->layout()};
   }
   UPWELL_CO_LET(known, co_await RefreshArray(client, id));
-  // A model that restarts from before its oldest kept step writes steps that are gone already.
+  // A model that restarts from before its window writes steps that have expired already.
   ArrayEntry entry = known->facts()->entry;
-  const std::int64_t expired =
-      StepsLeftBehind(entry.dropped, entry.spec.shape[entry.layout->order_dim]);
+  const std::int64_t expired = ExpiredSteps(entry);
   for (const Range& run : WithdrawnSteps(entry).Ranges())
     entry.dropped.Remove(run.start, std::min(run.stop, expired));
   UPWELL_CO_TRY(CheckWrites(transaction, grown, writes, entry, goal));
