@@ -20,6 +20,13 @@ Retry::Retry(Client& client, Duration timeout) : runtime_(client.runtime()), tim
   NoteProgress();
 }
 
+void Retry::NoteObstacle(const Status& failure) {
+  const Code code = failure.code();
+  if (turned_away_ && (code == Code::kUnavailable || code == Code::kTimedOut)) return;
+  turned_away_ = code == Code::kOtherCluster;
+  obstacle_ = failure.message();
+}
+
 void Retry::NoteSilence(std::string_view description) {
   if (obstacle_.empty()) obstacle_ = description;
 }

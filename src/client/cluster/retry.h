@@ -37,8 +37,12 @@ class Retry {
   }
 
   // Part of the work is done, so the timeout starts again.
-  void NoteProgress() { deadline_ = Now() + timeout_ - runtime_.Absence(); }
-  void NoteObstacle(const Status& failure) { obstacle_ = failure.message(); }
+  void NoteProgress() {
+    deadline_ = Now() + timeout_ - runtime_.Absence();
+    turned_away_ = false;
+  }
+  // Being turned away by another cluster says more than a later try that breaks off.
+  void NoteObstacle(const Status& failure);
   // The same for silence, which says less than any failure that was noted before.
   void NoteSilence(std::string_view description);
   const std::string& obstacle() const { return obstacle_; }
@@ -54,6 +58,7 @@ class Retry {
   Duration timeout_;
   MonotonicTime deadline_;  // Less the runtime's absence.
   std::string obstacle_;
+  bool turned_away_ = false;
 };
 
 }  // namespace upwell

@@ -65,6 +65,14 @@ TEST_F(ReadTest, APausedOwnerCostsUnderASecondAndOnlyOnce) {
   EXPECT_THAT(*ReadCells({0, 1}), Each(0));
 }
 
+TEST_F(ReadTest, SaysWhyItWasTurnedAwayThoughItsLastTryGetsNoAnswer) {
+  for (const int id : {1, 2}) node(id).failure = Status(Code::kOtherCluster, "another cluster");
+  node(1).before_read = node(2).before_read = [](Node& self, const pb::ReadRequest&) {
+    if (self.reads.size() > 2) self.delay = 2 * kTimeout;
+  };
+  EXPECT_THAT(ReadCells({0, 1}).status().message(), testing::HasSubstr("another cluster"));
+}
+
 TEST_F(ReadTest, ADeadOwnerCostsMilliseconds) {
   node(2).value = 2;
   node(1).process->Kill();
