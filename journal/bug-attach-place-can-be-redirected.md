@@ -16,9 +16,8 @@ users who exist already.
 **Test.** `test_a_link_in_place_of_a_users_folder_leads_nowhere`. Its cases for the place and its parent failed before.
 A link inside a Zarr store was refused already.
 
-**A bug of the first fix.** It refused root's own links inside `sources` too. A tester, which was a model, upgraded from 0.3.0, and a dataset that had been
-attached through `current -> y2027` read as lost. Such a link is now followed if only root can change its folder and those above it, on a
-mount that shows true owners. `test_a_place_may_be_a_link_that_only_root_can_change` shows that.
+**Cost.** A place that the operator named through a link inside `sources` no longer works. What was attached through it reads again
+once the folder itself, or a bind mount of it, has the link's name. A tester, which was a model, met that in an upgrade from 0.3.0.
 
-**Cost.** A place that is named through any other link inside `sources` no longer works. What was attached through it reads again
-once the folder itself, or a bind mount of it, has the link's name.
+**A change that was undone.** For that tester's sake, links were followed if only root could change them. The original script then showed the hole again,
+since its user makes the link as root, as a job in a container may. A hole is worse than a step in the upgrade.

@@ -10,6 +10,6 @@ Somebody makes another array of that shape, and the handle reads and overwrites 
 **Fix.** Whenever a known node registers again, the counter jumps by a random amount below 2^26, which the registration carries. A copy cannot
 run without that. The log cannot tell a full stop from other restarts, so all count.
 
-**Cost.** One field in a registration, once all nodes run 0.4.0. A given old id recurs with a chance of about one in 67 million for each new array.
+**Cost.** One field in a registration, once all nodes run 0.4.0. So a copy from before that upgrade is not covered. A given old id recurs with a chance of about one in 67 million for each new array.
 
 **Test.** `test_a_handle_means_no_other_array_after_all_disks_are_put_back` in `tests/cluster/test_restored_clients.py`, which failed before.

@@ -33,10 +33,22 @@ Three stories stopped catching their planted bugs, and were changed until they c
 | `StepIsDroppedAndItsPastIsRead` | The load was asked for again, and found its pack. | The pack hangs until it has been collected. |
 | `HeldCellsSurviveDrop` | The paused node had become the committer, so it was expelled. | It pauses another node, and asserts that. |
 
-That model also changed these, and another has yet to check them.
+## The last review
 
-| Test | What changed, and why |
-| --- | --- |
-| `OneChunk.*` | Their write has an edit, so that it goes straight to the committer. For half of the seeds it went through the node that the story makes lag. |
-| `test_a_link_in_place_of_a_users_folder_leads_nowhere` | The folder in which the user makes its link is writable by users. Before, it was root's alone. |
-| `test_a_job_on_the_same_machines_gets_stranded_writes_back` | The job that must be refused lacks two of the machines. One that lacks one now gets the writes back. |
+A model that had written none of them read the changes to existing tests from `82c6ded` to `b2c829a3`, and ran nothing. It found these weaker, and the others as strict.
+It did not read the scripts that left `tests/known_bugs`.
+
+| Test | How it is weaker | Now |
+| --- | --- | --- |
+| The stateful model's check for lost writes | A dropped, superseded step excused its hour at a live step too. | Mended. |
+| The rest of the stateful model | It expects less of superseded and withdrawn steps, as [its entry](stateful-test.md) says. It does not insist that a dropped step's time is refused. | Kept. `test_restart_after_drop.py` insists on that. |
+| `test_a_change_that_keeps_a_files_size_and_times_is_noticed` | It changes the file only after a finished `attach`. An interrupted one still leaves an array without checksums. | Not mended. |
+| `test_a_run_of_the_same_length_leaves_other_dates_alone` | The run's first publish may cover step 0 of the inner group. | Kept, as the manual now says so. |
+| `Swap.*` | It waits a second, so that no delete is under way at the swap. | Not mended. `AtAnyInstantOfWriteBack` still swaps during write-back. |
+| `test_serve.py` | Prefetching is off in all its tests. | Not mended. |
+| `test_etcd_salvage.py` | Its case of many machines is now a resumed recovery. | Not mended. |
+| `Secrets.AreNotShownToAnotherUserWhoTookAPort` | It no longer has credentials that were found by announcement. | Not mended. |
+| The simulated archive | A probe's name may have two contents. | Kept. |
+| `CommitArrivesAfterAHandoff` | It does not assert that the lagging owner is a new member. | It catches its planted bug, which needs that. |
+| `FalseDeath.CostsAnArrayThatNeverGrowsOnlyAFewBarriers` | A warm-up without pauses has no bound. | Kept. That is a cost, and no promise. |
+| `test_a_job_on_the_same_machines_gets_stranded_writes_back` | The job that must be refused lacks two machines. | Kept. One that lacks one must now get the writes back. |

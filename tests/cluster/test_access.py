@@ -1,7 +1,6 @@
 """Users, their rights, revocation and the audit, on a real cluster with TLS."""
 
 import json
-import os
 import shutil
 import ssl
 import threading
@@ -251,7 +250,6 @@ def test_a_link_in_place_of_a_users_folder_leads_nowhere(make_cluster, tmp_path,
         dataset = xr.Dataset({"v": (("time", "x"), np.full((2, 4), value))})
         dataset.to_zarr(tmp_path / root / "results/a.zarr", zarr_format=2)
     (tmp_path / "mount").symlink_to(tmp_path / "data")  # The operator's, outside the sources.
-    (tmp_path / "data/home").chmod(0o777)  # Users may write here, though the test may be root.
     place = tmp_path / "mount/home/ana/results"
     cluster = make_cluster(sources=tmp_path / "data")
     ana = cluster.connect(credentials=add(cluster, "ana", "--write", "ana", "--attach", place))
@@ -266,21 +264,6 @@ def test_a_link_in_place_of_a_users_folder_leads_nowhere(make_cluster, tmp_path,
         ana["ana/early/v"][:]
     with pytest.raises(upwell.PermissionDenied):
         upwell.attach_files(place / "a.zarr", ana, "ana/late", workers=1)
-
-
-def test_a_place_may_be_a_link_that_only_root_can_change(make_cluster, tmp_path):
-    (tmp_path / "data").mkdir(mode=0o755)
-    (tmp_path / "data/y2027").mkdir()
-    place = tmp_path / "data/current"
-    place.symlink_to("y2027")
-    xr.Dataset({"v": ("x", np.ones(4))}).to_netcdf(place / "a.nc")
-    cluster = make_cluster(sources=tmp_path / "data")
-    ana = cluster.connect(credentials=add(cluster, "ana", "--write", "ana", "--attach", place))
-    if os.geteuid() == 0:
-        assert (upwell.attach_files(place / "a.nc", ana, "ana/a")["v"][:] == 1).all()
-        os.chown(tmp_path / "data", 1000, 1000)
-    with pytest.raises(upwell.PermissionDenied, match="link"):
-        upwell.attach_files(place / "a.nc", ana, "ana/b")
 
 
 def test_what_was_renamed_out_of_reach_stays_so_in_snapshots_once_it_is_deleted(cluster):

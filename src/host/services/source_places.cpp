@@ -2,11 +2,8 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <array>
 #include <deque>
 #include <filesystem>
 #include <map>
@@ -22,27 +19,9 @@ namespace {
 constexpr std::size_t kMaxPathBytes = 4096;
 constexpr int kMaxLinks = 40;  // As in Linux.
 
-// FUSE, CIFS, SMB2 and 9P, which may show every file as root's.
-constexpr std::array<std::uint32_t, 4> kMountsWithMadeUpOwners = {0x65735546, 0xFF534D42,
-                                                                  0xFE534D42, 0x01021997};
-
-// Whether nobody else can change this folder, or those above it within the listed places.
-bool IsRootsAlone(const SourcePlaces& places, std::filesystem::path folder) {
-  for (;; folder = folder.parent_path()) {
-    struct stat info{};
-    struct statfs mount{};
-    if (lstat(folder.c_str(), &info) != 0 || info.st_uid != 0 ||
-        (info.st_mode & (S_IWGRP | S_IWOTH)) != 0 || statfs(folder.c_str(), &mount) != 0 ||
-        std::ranges::count(kMountsWithMadeUpOwners, static_cast<std::uint32_t>(mount.f_type)) > 0) {
-      return false;
-    }
-    if (folder == "/" || !places.Allow(folder.parent_path().native())) return true;
-  }
-}
-
-// Gives `path` without links, or nothing if one of them is not the operator's. Outside the listed
-// places, root or the nodes' user must own it. Within them, only root may have made or moved it. A
-// name that is no link now is taken as it stands, so a link that replaces it later changes nothing.
+// Gives `path` without links, or nothing if one of them is not the operator's: that is one which
+// root or the nodes' user owns, and which lies outside the listed places. A name that is no link
+// now is taken as it stands, so a link that replaces it later changes nothing.
 std::optional<std::string> FollowOperatorsLinks(const SourcePlaces& places,
                                                 const std::filesystem::path& path) {
   std::filesystem::path known = "/";
@@ -61,7 +40,7 @@ std::optional<std::string> FollowOperatorsLinks(const SourcePlaces& places,
     std::string text(kMaxPathBytes, 0);
     const ssize_t size = readlinkat(file.get(), "", text.data(), text.size());
     if (size <= 0 || ++links > kMaxLinks || (info.st_uid != 0 && info.st_uid != geteuid()) ||
-        (places.Allow(next.native()) && !(info.st_uid == 0 && IsRootsAlone(places, known)))) {
+        places.Allow(next.native())) {
       return std::nullopt;
     }
     const std::filesystem::path target = text.substr(0, size);

@@ -93,7 +93,9 @@ def _check_array(world, run, path, before, after, promise, expired_until):
         raise Finding("cells went away", f"{path} lacks {sorted(lost)}")
     # A model that restarts from before its window passes over steps that stay dropped.
     gone = before.dropped if before else ()
-    passed = {step for step in gone if before.hours[step] in withdrawn or step in superseded}
+    live = {hour for step, hour in enumerate(after.hours) if step not in after.dropped}
+    passed = {step for step in gone if before.hours[step] in withdrawn}
+    passed |= {step for step in gone if step in superseded and before.hours[step] not in live}
     expired = {after.hours[s] for s in after.dropped if s <= expired_until or s in passed}
     if lost := {cell for cell in written - has if cell[0] not in gone_hours | expired}:
         raise Finding("a write was lost", f"{path} lacks {sorted(lost)}")

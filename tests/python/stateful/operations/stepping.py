@@ -37,10 +37,11 @@ def _next_step(world, run):
 
 
 def _may_give(world, run, hours):
-    """A dropped step's time can be given again only if all before it went, and later ones stay."""
+    """A dropped step's time can be given again only if the run's window has left it behind."""
     for seen in world.variables(run).values():
         first_kept = min(set(range(len(seen.hours))) - seen.dropped, default=0)
-        if any(step >= first_kept and seen.hours[step] in hours for step in seen.dropped):
+        expired = first_kept if run.window and first_kept <= len(seen.hours) - run.window else 0
+        if any(step >= expired and seen.hours[step] in hours for step in seen.dropped):
             return False
     return True
 
