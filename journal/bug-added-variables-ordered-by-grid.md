@@ -13,3 +13,7 @@ or comes first. So `(step, lead_time)` still joins a run along `step`.
 **Cost.** A variable `(step, time)` that joins a run which has only `step` needs `order="step"`.
 
 **Test.** `test_an_added_variable_is_ordered_as_its_run_but_not_as_a_grid` in `tests/python/test_open_datasets.py`.
+
+**Still open.** Another tester showed that `sst(step, y, x)` is still ordered by `y` if `mask(y, x)` was stored first, and so is one whose time comes after `y` under
+another name. By its dimensions alone it looks like `(member, step, x)` joining a run along `step`. No further fix was tried.
+`test_steps_that_are_added_to_a_grid_are_the_groups_steps` in `tests/python/test_joining.py` is expected to fail.

@@ -28,6 +28,7 @@ Each find has a file `bug-NAME.md`.
 | Clients and connectors, with their fixes | `3ee173f4` | 9, three of them losses |
 | The operator's tools, with their fixes | `3ee173f4` | 8, two of them losses. Four rolling upgrades from 0.3.0, with 366,000 calls, had no lost, stale or torn cell. |
 | The fixes of datasets, for ten minutes | `ee8bb860` | 2, both caused by fixes, and one a loss |
+| The fixes of datasets, for a quarter of an hour | `b2c829a3` | 3, one of them a loss |
 
 These are the results of the 813,000 calls, promise by promise. "Held" means that the runs exercised a promise, some only in part, and saw no violation.
 

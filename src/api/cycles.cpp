@@ -11,6 +11,7 @@
 
 #include "base/status.h"
 #include "client/cluster/metadata.h"
+#include "grid/labels.h"
 #include "grid/reference.h"
 #include "log/catalog_rules.h"
 #include "log/windows.h"
@@ -156,9 +157,13 @@ Status ReadDates(const Cluster& cluster, Cycle& cycle, bool for_unpublished) {
   if (steps.ok()) cycle.dim = steps->dim();
   std::set<std::string> dated;  // One member stands for all that are named like it.
   std::set<std::string> awaited;
-  for (const auto& [group, arrays] : EverySeries(cycle.contents, cycle.dim)) {
+  DatasetSpec dataset{.groups = cycle.contents.groups};
+  for (const ArrayInfo& array : cycle.contents.arrays) dataset.arrays.push_back(array.spec);
+  const auto labels = LabelledArrays(dataset);
+  for (auto& [group, arrays] : EverySeries(cycle.contents, cycle.dim)) {
     std::optional<std::int64_t> first;
-    for (const ArrayInfo& array : arrays) {
+    for (ArrayInfo& array : arrays) {
+      if (labels.contains(array.spec.name)) array.published.clear();  // No coordinate begins one.
       if (!array.published.empty())
         first = std::min(first.value_or(INT64_MAX), array.published.front().start);
     }

@@ -280,3 +280,17 @@ def test_a_restart_covers_an_undated_nest_that_has_run_ahead(store, name, ahead)
         add(run, step)
     run.unpublish(0)
     assert nest.latest() is None
+
+
+@pytest.mark.parametrize("lead", [False, True])
+def test_coordinates_alone_do_not_replace_a_cycle(store, name, lead):
+    def forecast(day):
+        hours = np.arange(3).astype("m8[h]").astype("m8[s]")
+        coords = {"time": np.datetime64(day, "s") + hours}
+        coords |= {"forecast_period": ("time", hours)} if lead else {}
+        return xr.Dataset({"sst": (("time", "x"), np.ones((3, 4)))}, coords)
+
+    upwell.to_upwell(forecast("2027-01-05"), store.url(f"{name}/2027-01-05"))
+    store[name].retain_cycles(1)
+    upwell.to_upwell(forecast("2027-01-06").drop_vars("sst"), store.url(f"{name}/2027-01-06"))
+    assert set(store[name]) == {"2027-01-05", "2027-01-06"}

@@ -168,3 +168,20 @@ def test_a_climatology_that_is_moved_into_a_run_of_its_length_keeps_its_steps(st
     run.create_array("normals/sst", (4, 4), "f4", dims=("time", "x"))[:] = 1
     add(run, 24)
     assert (run["normals/sst"].shape[0], run["normals/sst"].dropped) == (4, [])
+
+
+@pytest.mark.parametrize(
+    "grid_first",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="they take the grid's order"))],
+)
+def test_steps_that_are_added_to_a_grid_are_the_groups_steps(store, name, url, grid_first):
+    grid = xr.Dataset({"mask": (("y", "x"), np.ones((9, 4)))})
+    leads = np.array([0, 6], "m8[h]").astype("m8[s]")
+    fields = xr.Dataset({"sst": (("step", "y", "x"), np.ones((2, 9, 4)))}, {"step": leads})
+    if grid_first:
+        upwell.to_upwell(grid, url)
+    upwell.to_upwell(fields if grid_first else fields.merge(grid), url, mode="a")
+    run = store[name]
+    latest = run.latest()
+    run.unpublish(1)
+    assert (latest, xr.open_dataset(run, published=True).sst.shape) == (1, (1, 9, 4))

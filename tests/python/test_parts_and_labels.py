@@ -164,3 +164,26 @@ def test_a_restart_outdates_only_the_tickets_of_its_own_steps(store, name):
     run.unpublish(5)
     store.commit([early])
     assert run["sst"][4:6, 0].tolist() == [-1, 5]
+
+
+ONE_SPAN = pytest.mark.xfail(reason="a part notes one span of its labels")
+
+
+@pytest.mark.parametrize(
+    "tiles",
+    [
+        np.s_[:4, 4:],
+        *(pytest.param(tiles, marks=ONE_SPAN) for tiles in (np.s_[:5, 3:], np.s_[::2, 1::2])),
+    ],
+    ids=["apart", "halos", "interleaved"],
+)
+def test_parts_that_agree_may_rewrite_labels(store, name, tiles):
+    x = store.create_array(f"{name}/x", 8, "f8", dims="x")
+    x[:] = np.arange(8)
+    labels, tickets = np.arange(8) + 0.5, []
+    for tile in tiles:
+        with store.prepare() as part:
+            part.write(x, tile, labels[tile])
+        tickets.append(part.ticket)
+    store.commit(tickets)
+    assert (x[:] == labels).all()
