@@ -30,6 +30,9 @@ Each find has a file `bug-NAME.md`.
 | The fixes of datasets, for ten minutes | `ee8bb860` | 2, both caused by fixes, and one a loss |
 | The fixes of datasets, for a quarter of an hour | `b2c829a3` | 3, one of them a loss |
 
+That tester's checkers were run again on `0498771e`, by the model that made the last fixes. Two records, of 111,032 calls under faults of nodes, disks, etcd and the archive, had no violation and no failed call.
+No tester has tried to break the fixes of the core that came after `ee8bb860`, nor any of the operator's after `3ee173f4`.
+
 These are the results of the 813,000 calls, promise by promise. "Held" means that the runs exercised a promise, some only in part, and saw no violation.
 
 | Result | Promises |
