@@ -11,4 +11,9 @@ The reserve also needs a file system that tells its free room, and that others l
 a loss of etcd before the next one would leave no whole moment to recover. That would trade a wait for a loss, and was not built. For quotas,
 an object that is deleted when the archive is full could stand in for the reserve. That has not been tried.
 
+**Why no order of steps helps.** The archive must always hold one whole moment, no earlier than the last flush. Every moment before the delete has the
+deleted array, and every later one has all the writes that wait. To pass from one to the other, it must hold both for an instant. In the test that is
+8 + 72 + 40 MiB, on a file system of 112 MiB. Refusing writes for which the archive has no room would prevent the state, but writes must collect on the
+disks while the archive is full. What remains is to keep the log's records in the archive and teach `recover` to replay them from the journals. That has not been tried.
+
 **Test.** `tests/known_bugs/disks/full_archive_is_not_freed_behind_a_backlog.py`, expected to fail.

@@ -23,12 +23,25 @@ keeps one whose copy is bad, and the owner archives it again. A first version di
 now answers every half second with the place to go on from. The command costs one read of the cache's size from the archive, and fails while the archive is away.
 Tests that lose a chunk on purpose now empty the caches before they harm the archive, and assert what they did before.
 
-**What is left.** Making room in a full cache does not read the archive first. A check there cannot remove the loss. Damage that comes a
-moment after the check has the same result, since the archive holds the only durable copy of archived cells, as the brief asks. A check would
-also read everything twice, and stop the journal from taking the cache's room while the archive is away, which is when writers need it. The journal may also take
-the room of last copies that do not fit in the cache's least share of the disk.
+**Making room for another block.** An earlier note here held that a check before eviction was useless, since damage may come a moment
+later. That does not excuse dropping the sound copy of what is already damaged. And the test that was to show the loss never ran: it
+asked for a `scrub_rate` below the least, and its expected failure hid that.
+
+The disk cache now reads a victim's copy in the archive before it gives its room to another block, up to 128 at once. A victim whose copy is bad
+stays, and is archived again. If the archive cannot tell, the new block is not cached. Readers do not wait for this, but write-back does.
+
+It costs up to one read of the archive for each eviction, which `eviction_check_bytes` counts apart from loads. On two nodes with 256 MiB of disk and an archive of
+30 MiB/s, a load of 640 MiB took 28.1 s in place of 24.9 s, and a cold sweep 24.0 s in place of 17.2 s. Those are single runs on a busy machine.
+
+**A failed attempt.** The first version also checked the blocks whose room the journal takes. It passed the test, but writers then waited for
+the archive. With a full cache of 1 GiB and an archive of 4 MiB/s, a burst of 400 MiB that takes 4.4 s failed after 30 s, in one run.
+A time limit on that check would leave most of a large cache unchecked.
+
+**What is left.** So the journal takes its room without a check. Writes must collect on the disks while the archive is slow or away, and only
+the archive can tell which copies are the last. The journal may also take the room of known last copies that do not fit in the cache's least share of the
+disk. A second node's spare copies are not checked either.
 
 A check before a load evicts a block was begun all the same, and not finished. It would narrow the loss, but still let the journal take the cache's room unchecked.
 
 **Tests.** `LastCopy.*` in `tests/scenarios/last_copy_test.cpp`, `DiskCache.KeepsALastCopyForAsLongAsItIsOne`, and
-`tests/cluster/test_last_copy.py`. There, `test_a_full_cache_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met` shows what is left, and is expected to fail.
+`tests/cluster/test_last_copy.py`. There, `test_a_full_cache_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met` shows what is left, and fails in some runs.

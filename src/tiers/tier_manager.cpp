@@ -29,6 +29,7 @@ TierManager::TierManager(Runtime& runtime, Disk& disk, ScheduledArchive& archive
                       Semaphore::Beside::kSameOrHigherRank),
       disk_read_bytes_(counters["disk_read_bytes"]),
       archive_read_bytes_(counters["archive_read_bytes"]),
+      eviction_check_bytes_(counters["eviction_check_bytes"]),
       damaged_blocks_(counters["damaged_blocks"]) {
   index_.pages().UseCopies(page_copies_);
 }
@@ -151,6 +152,16 @@ Task<Result<Bytes>> TierManager::GetHedged(std::string object, std::int64_t offs
 }
 
 Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where, bool merge) {
+  return ReadBlock(chunk, std::move(where), merge, archive_read_bytes_);
+}
+
+Task<Status> TierManager::CheckBlock(ChunkKey chunk, ArchivedImage where) {
+  co_return (co_await ReadBlock(chunk, std::move(where), /*merge=*/true, eviction_check_bytes_))
+      .status();
+}
+
+Task<Result<Bytes>> TierManager::ReadBlock(ChunkKey chunk, ArchivedImage where, bool merge,
+                                           std::int64_t& read_bytes) {
   auto fetched = co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
     auto block =
         co_await Within(Now() + kArchiveReadTimeout,
@@ -158,7 +169,7 @@ Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where,
                               : GetHedged(where.object, where.offset, where.size_bytes));
     if (!block) co_return Error(Code::kUnavailable, "the archive does not answer");
     UPWELL_CO_TRY(*block);
-    archive_read_bytes_ += std::ssize(**block);
+    read_bytes += std::ssize(**block);
     const auto check = [bytes = **block, seal = ImageSeal(chunk, where.version)] {
       return VerifyBlock(bytes, seal);
     };

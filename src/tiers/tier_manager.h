@@ -67,6 +67,8 @@ class TierManager {
   // The image's block as the archive has it, verified. With `merge`, its neighbours may be wanted
   // too.
   Task<Result<Bytes>> FetchBlock(ChunkKey chunk, ArchivedImage where, bool merge = false);
+  // The same, to learn whether a cached copy may go. It counts apart from loads.
+  Task<Status> CheckBlock(ChunkKey chunk, ArchivedImage where);
 
   // When an image was last wanted from the disk or the archive.
   MonotonicTime last_load() const { return last_load_; }
@@ -78,6 +80,8 @@ class TierManager {
                                                        bool merge);
   Task<Result<std::shared_ptr<HeldBlock>>> FetchAndHold(ChunkKey chunk, ArchivedImage where,
                                                         bool merge);
+  Task<Result<Bytes>> ReadBlock(ChunkKey chunk, ArchivedImage where, bool merge,
+                                std::int64_t& read_bytes);
   Task<Result<Bytes>> GetHedged(std::string object, std::int64_t offset, std::int64_t size_bytes);
   Task<> FetchToDiskRegardless(ChunkKey chunk, ArchivedImage where, bool merge,
                                Semaphore::Permit memory);
@@ -97,6 +101,7 @@ class TierManager {
   SingleFlight<std::pair<ChunkKey, Version>, Result<std::shared_ptr<HeldBlock>>> fetches_;
   std::int64_t& disk_read_bytes_;
   std::int64_t& archive_read_bytes_;
+  std::int64_t& eviction_check_bytes_;
   std::int64_t& damaged_blocks_;
   MonotonicTime last_load_ = MonotonicTime::min();
   Scope background_;

@@ -24,9 +24,11 @@ def cells_or_error(cluster):
 def cached_but_damaged_in_the_archive(cluster):
     cells = np.random.default_rng(0).random((1, 256, 256))
     array = cluster.connect().create_array("a", cells.shape, "float64", chunks=cells.shape)
+    older = set(cluster.dir.glob("archive/shards/*/*"))
     array[:] = cells
     cluster.run("flush")
-    pack = max(cluster.dir.glob("archive/shards/*/*"), key=lambda path: path.stat().st_size)
+    newer = set(cluster.dir.glob("archive/shards/*/*")) - older
+    pack = max(newer, key=lambda path: path.stat().st_size)
     damaged = bytearray(pack.read_bytes())
     damaged[len(damaged) // 2] ^= 1
     pack.write_bytes(damaged)
@@ -41,9 +43,30 @@ def test_evict_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met(cluste
     assert np.array_equal(cells_or_error(cluster), cells)
 
 
-@pytest.mark.xfail(reason="making room does not read the archive's copy first", strict=False)
+def test_readers_do_not_evict_the_last_copy_of_a_chunk_whose_damage_nobody_has_met(make_cluster):
+    cluster = make_cluster(nodes=2, memory="16MiB", disk="16MiB", scrub_rate="10KiB/s")
+    other = cluster.connect().create_array("b", (128, 256, 256), "float64", chunks=(1, 256, 256))
+    for step in range(len(other)):
+        other[step] = np.random.default_rng(step).random((256, 256))
+    cluster.run("flush")
+    cluster.run("evict", "--tier", "disk")
+    cells = cached_but_damaged_in_the_archive(cluster)
+    for step in range(len(other)):
+        for _ in range(3):
+            other[step], other[step // 2]
+        if step % 8 == 7:
+            cluster.run("evict", "--tier", "memory")
+    assert cluster.status()["totals"]["disk_cache_evictions"] > 0
+    assert np.array_equal(cells_or_error(cluster), cells)
+
+
+@pytest.mark.xfail(
+    reason="the journal takes the cache's room without reading the archive",
+    raises=upwell.DataLoss,
+    strict=False,
+)
 def test_a_full_cache_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met(make_cluster):
-    cluster = make_cluster(nodes=2, memory="16MiB", disk="16MiB", scrub_rate="1KiB/s")
+    cluster = make_cluster(nodes=2, memory="16MiB", disk="16MiB", scrub_rate="10KiB/s")
     cells = cached_but_damaged_in_the_archive(cluster)
     other = cluster.connect().create_array("b", (128, 256, 256), "float64", chunks=cells.shape)
     for step in range(len(other)):
@@ -51,7 +74,7 @@ def test_a_full_cache_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met
         for _ in range(3):
             other[step // 2]
     cluster.run("flush")
-    assert np.array_equal(cells_or_error(cluster), cells)
+    assert np.array_equal(cluster.connect()["a"][:], cells)
 
 
 @contextlib.contextmanager

@@ -1,5 +1,6 @@
 #include "node/writeback/scrubber.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "node/archive/recovery_points.h"
@@ -81,6 +82,12 @@ Task<> Scrubber::ScrubRecoveryPoint() {
 }
 
 Task<> Scrubber::Run() {
+  // The index's pages have twins, and the cells of attached files are not in the archive.
+  const auto is_archived = [this](const ChunkKey& chunk) {
+    return !PageCopies::IsPage(chunk) && tiers_.disk().VersionOf(chunk) != Version{};
+  };
+  tiers_.disk().CheckBeforeEviction({is_archived, std::bind_front(&Scrubber::HasLastCopy, this)});
+  const absl::Cleanup stopped = [this] { tiers_.disk().CheckBeforeEviction({}); };
   Scope scope;
   scope.Spawn(ScrubJournal());
   scope.Spawn(ScrubRecoveryPoint());
@@ -280,7 +287,7 @@ Task<Result<bool>> Scrubber::HasLastCopy(ChunkKey chunk) {
     Status stored = images.status();
     for (const ArchivedImage& image : images.ok() ? *images : std::vector<ArchivedImage>()) {
       if (image.size_bytes == 0 || tiers_.disk().VersionOf(chunk) != image.version) continue;
-      stored = co_await CheckBlocks(image);
+      stored = co_await tiers_.CheckBlock(chunk, image);
       if (IsLoss(stored.code()) && log_.Owns(root.shard)) rescuer_.Note(root.shard, image);
     }
     if (stored.ok()) break;

@@ -1,5 +1,6 @@
 #include "tiers/disk_cache/disk_cache.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
@@ -32,6 +33,11 @@ constexpr std::size_t kMovesInFlight = 8;
 // A turn of a walk over all blocks takes under a millisecond.
 constexpr std::size_t kVisitsPerTurn = 8192;
 constexpr std::size_t kVisitsPerDrop = 32;
+
+// A victim's check takes a request, and memory for the block.
+constexpr std::int64_t kChecksInFlight = 128;
+constexpr Duration kLongestCheck = 30s;
+constexpr Duration kPauseAfterVainCheck = 1s;
 
 constexpr Duration kReopenInterval = 1s;
 constexpr Duration kSaveInterval = 2s;
@@ -89,15 +95,19 @@ struct DiskCache::State {
   void Adopt(ListedBlock listed);
   void Publish(const ChunkKey& chunk, CachedBlock block);
   bool Drop(ChunkKey chunk);
-  std::optional<Extents> MakeRoom(std::int64_t size_bytes);
-  Task<std::optional<CachedBlock>> Write(Version version, Bytes block);
-  Task<bool> Store(ChunkKey chunk, Version version, Bytes block, Semaphore::Permit permit);
+  Task<> CheckAndEvict(ChunkKey chunk, Entry entry);
+  std::optional<Extents> MakeRoom(std::int64_t size_bytes, bool with_checks);
+  Task<std::optional<CachedBlock>> Write(Version version, Bytes block, Extents extents);
+  Task<bool> Put(ChunkKey chunk, Version version, Bytes block);
+  Task<bool> Store(ChunkKey chunk, Version version, Bytes block, Extents extents,
+                   Semaphore::Permit permit);
   Task<Status> Move(ChunkKey chunk);
   Task<bool> Resize(std::int64_t capacity_bytes);
   Task<> KeepFiles();
 
   Hooks hooks;
   std::function<bool(const ChunkKey&)> is_last_copy = [](const ChunkKey&) { return false; };
+  Check check;
   CacheFiles files;
   CacheFiles::Limits limits;
   const std::int64_t full_bytes = limits.blocks_bytes;  // Before the journal takes any.
@@ -112,9 +122,17 @@ struct DiskCache::State {
   absl::btree_set<ChunkKey> spares;
   absl::btree_set<ChunkKey> withheld;  // Last copies, which the hooks take to be gone.
   std::uint64_t changes = 0;
+  // Victims that are being checked, and the puts that wait for them.
+  std::int64_t checks = 0;
+  std::int64_t checked_bytes = 0;
+  std::int64_t wanted_bytes = 0;
+  MonotonicTime next_check = MonotonicTime::min();
+  Signal check_ended;
+  Semaphore waiting{kChecksInFlight};
   Semaphore writing{kMaxWritingBytes};
   Semaphore resizing{1};
   Scope scope;
+  Scope checking;
 };
 
 Task<> DiskCache::State::Visit(std::function<bool(ChunkKey, const CachedBlock&)> visit) {
@@ -177,7 +195,20 @@ bool DiskCache::State::Drop(ChunkKey chunk) {
   return true;
 }
 
-std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes) {
+// One that stays is handed back to the hooks by `KeepFiles`.
+Task<> DiskCache::State::CheckAndEvict(ChunkKey chunk, Entry entry) {
+  const auto last = co_await Within(Now() + kLongestCheck, check.has_last_copy(chunk));
+  if (!last || !last->ok() || **last) {
+    next_check = Now() + kPauseAfterVainCheck;
+  } else if (Has(chunk, entry.serial) && !is_last_copy(chunk) && Drop(chunk)) {
+    ++evictions;
+  }
+  --checks;
+  checked_bytes -= CeilToSector(entry.block.size_bytes);
+  check_ended.NotifyAll();
+}
+
+std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes, bool with_checks) {
   if (size_bytes > space.limit_bytes()) return std::nullopt;
   const std::int64_t most_free = size_bytes + (space.limit_bytes() / kMaxSlackDivisor);
   while (true) {
@@ -186,10 +217,23 @@ std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes) {
           space.free_bytes() < most_free ? kFewExtents + (size_bytes / kLongExtentBytes) : SIZE_MAX;
       if (auto extents = space.Allocate(size_bytes, max_extents)) return extents;
     }
+    if (with_checks && spares.empty() &&
+        (checks == kChecksInFlight || checked_bytes >= std::min(wanted_bytes, kMaxWritingBytes))) {
+      return std::nullopt;
+    }
     const std::optional<ChunkKey> victim = spares.empty() ? hooks.victim() : *spares.begin();
     if (victim && Find(*victim) != nullptr && is_last_copy(*victim)) {
       spares.erase(*victim);
       if (withheld.insert(*victim).second) hooks.dropped(*victim);
+      continue;
+    }
+    if (with_checks && spares.empty() && victim && Find(*victim) != nullptr && check.needs &&
+        check.needs(*victim)) {
+      if (Now() < next_check) return std::nullopt;
+      ++checks;
+      checked_bytes += CeilToSector(Find(*victim)->block.size_bytes);
+      if (withheld.insert(*victim).second) hooks.dropped(*victim);
+      checking.Spawn(CheckAndEvict(*victim, *Find(*victim)));
       continue;
     }
     if (!victim || !Drop(*victim)) return std::nullopt;
@@ -198,10 +242,9 @@ std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes) {
 }
 
 // The caller holds a permit of `writing`.
-Task<std::optional<CachedBlock>> DiskCache::State::Write(Version version, Bytes block) {
-  std::optional<Extents> extents = MakeRoom(CeilToSector(SizeOf(block)));
-  if (!extents) co_return std::nullopt;
-  CachedBlock written{version, SizeOf(block), *std::move(extents)};
+Task<std::optional<CachedBlock>> DiskCache::State::Write(Version version, Bytes block,
+                                                         Extents extents) {
+  CachedBlock written{version, SizeOf(block), std::move(extents)};
   const Status status = co_await files.Write(written.extents, std::move(block));
   if (status.ok() && LiesWithin(written, space.limit_bytes())) {
     written_bytes += written.size_bytes;
@@ -212,15 +255,39 @@ Task<std::optional<CachedBlock>> DiskCache::State::Write(Version version, Bytes 
   co_return std::nullopt;
 }
 
-Task<bool> DiskCache::State::Store(ChunkKey chunk, Version version, Bytes block,
+// It waits for checks without a permit of `writing`, so that a shrink never waits for the archive.
+Task<bool> DiskCache::State::Put(ChunkKey chunk, Version version, Bytes block) {
+  const std::int64_t size_bytes = CeilToSector(SizeOf(block));
+  wanted_bytes += size_bytes;
+  absl::Cleanup satisfied = [&] { wanted_bytes -= size_bytes; };
+  for (std::optional<Semaphore::Permit> turn;;) {
+    Semaphore::Permit permit = co_await writing.Acquire(size_bytes);
+    // An older version is worthless, so it gives up its space before any victim does.
+    if (const Entry* old = Find(chunk)) {
+      if (old->block.version >= version) co_return old->block.version == version;
+      Drop(chunk);
+    }
+    if (std::optional<Extents> extents = MakeRoom(size_bytes, /*with_checks=*/true)) {
+      std::move(satisfied).Invoke();
+      turn.reset();
+      co_return co_await RunToEnd(
+          Store(chunk, version, std::move(block), *std::move(extents), std::move(permit)));
+    }
+    if (checks == 0 || size_bytes > space.limit_bytes() || Now() < next_check) co_return false;
+    permit = {};
+    if (turn) {
+      co_await check_ended.Wait();
+    } else {
+      turn = co_await waiting.Acquire();
+    }
+  }
+}
+
+Task<bool> DiskCache::State::Store(ChunkKey chunk, Version version, Bytes block, Extents extents,
                                    Semaphore::Permit permit) {
   const Semaphore::Permit held = std::move(permit);
-  // An older version is worthless, so it gives up its space before any victim does.
-  if (const Entry* old = Find(chunk)) {
-    if (old->block.version >= version) co_return old->block.version == version;
-    Drop(chunk);
-  }
-  std::optional<CachedBlock> written = co_await Write(version, std::move(block));
+  std::optional<CachedBlock> written =
+      co_await Write(version, std::move(block), std::move(extents));
   if (!written) co_return false;
   if (const Entry* rival = Find(chunk); rival != nullptr && rival->block.version >= version) {
     Free(written->extents);
@@ -238,7 +305,11 @@ Task<Status> DiskCache::State::Move(ChunkKey chunk) {
   const Semaphore::Permit permit = co_await writing.Acquire(old.block.size_bytes);
   const Result<Bytes> block = co_await files.Read(old.block);
   if (!block.ok() || !Has(chunk, old.serial)) co_return Status();
-  std::optional<CachedBlock> written = co_await Write(old.block.version, *block);
+  // The journal is waiting, and must get its room even while the archive is slow or away.
+  std::optional<Extents> extents = MakeRoom(CeilToSector(SizeOf(*block)), /*with_checks=*/false);
+  if (!extents) co_return Status();
+  std::optional<CachedBlock> written =
+      co_await Write(old.block.version, *block, *std::move(extents));
   if (!written) co_return Status();
   if (Has(chunk, old.serial)) {
     entries[chunk] = {*std::move(written), ++changes};
@@ -354,9 +425,7 @@ Task<Result<Bytes>> DiskCache::Get(ChunkKey chunk, Version version) {
 
 Task<bool> DiskCache::Put(ChunkKey chunk, Version version, Bytes block, bool spare) {
   if (block.empty() || !state_->open) co_return false;
-  Semaphore::Permit permit = co_await state_->writing.Acquire(CeilToSector(SizeOf(block)));
-  const bool stored =
-      co_await state_->RunToEnd(state_->Store(chunk, version, std::move(block), std::move(permit)));
+  const bool stored = co_await state_->Put(chunk, version, std::move(block));
   if (spare && VersionOf(chunk) == version) state_->spares.insert(chunk);
   co_return stored;
 }
@@ -376,6 +445,13 @@ void DiskCache::Protect(std::function<bool(const ChunkKey&)> is_last_copy) {
 
 bool DiskCache::IsProtected(const ChunkKey& chunk) const {
   return state_->Find(chunk) != nullptr && state_->is_last_copy(chunk);
+}
+
+void DiskCache::CheckBeforeEviction(Check check) {
+  state_->checking.Cancel();
+  state_->checks = state_->checked_bytes = 0;
+  state_->check = std::move(check);
+  state_->check_ended.NotifyAll();
 }
 
 void DiskCache::Drop(const ChunkKey& chunk) { state_->Drop(chunk); }

@@ -52,6 +52,14 @@ class DiskCache {
   // While `is_last_copy` holds for a chunk, its block is not evicted, and `DropIf` passes it over.
   void Protect(std::function<bool(const ChunkKey&)> is_last_copy);
   bool IsProtected(const ChunkKey& chunk) const;
+  // `Put` then evicts a block for which `needs` holds only once `has_last_copy` has said no, and
+  // stores nothing if that fails. Spare blocks are not asked about, nor is any by `SetCapacity`.
+  struct Check {
+    std::function<bool(const ChunkKey&)> needs;
+    std::function<Task<Result<bool>>(ChunkKey)> has_last_copy;
+  };
+  // Cancels the checks under way. An empty one ends all checking.
+  void CheckBeforeEviction(Check check);
 
   void Drop(const ChunkKey& chunk);
   // Lets other tasks run as it goes.
