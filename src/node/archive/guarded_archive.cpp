@@ -198,7 +198,7 @@ Task<Status> GuardedArchive::TryOut(std::int64_t size_bytes) {
   trial_upload_due_ = Now() + kLooksPerTrialUpload * (Now() - began);
   Archive& archive = *sight.pinned.archive;
   // Each trial has the same name, so refused deletes leave just one.
-  const std::string probe = fmt::format("{}{}{:016x}", ShardFolder(ShardId{}), kProbeMark,
+  const std::string probe = fmt::format("{}{}{:016x}", kRecoveryFolder, kProbeMark,
                                         log_.state().found.cluster_id() ^ Raw(log_.self()));
   const Status copied = co_await archive.Copy(AnchorName(log_.state().found, sight.pulse), probe);
   if (!copied.ok() && copied.code() != Code::kOutdated) co_return copied;

@@ -86,7 +86,7 @@ class GuardedArchive final : public ScheduledArchive {
   Status silence() const;
   // Whether reads hang, or some look or put has been waiting for seconds.
   bool IsLate() const;
-  // Looks, stores a probe of that size among the packs, and removes it.
+  // Looks, stores a probe of that size, and removes it.
   Task<Status> TryOut(std::int64_t size_bytes);
   // Until then, a trial under way may only have been waiting behind this node's own transfers.
   MonotonicTime trial_excused_until() const;
