@@ -45,9 +45,9 @@ It did not read the scripts that left `tests/known_bugs`.
 | `test_a_change_that_keeps_a_files_size_and_times_is_noticed` | It changes the file only after a finished `attach`. An interrupted one still leaves an array without checksums. | Not mended. |
 | `test_a_run_of_the_same_length_leaves_other_dates_alone` | The run's first publish may cover step 0 of the inner group. | Kept, as the manual now says so. |
 | `Swap.*` | It waits a second, so that no delete is under way at the swap. | Not mended. `AtAnyInstantOfWriteBack` still swaps during write-back. |
-| `test_serve.py` | Prefetching is off in all its tests. | Not mended. |
-| `test_etcd_salvage.py` | Its case of many machines is now a resumed recovery. | Not mended. |
-| `Secrets.AreNotShownToAnotherUserWhoTookAPort` | It no longer has credentials that were found by announcement. | Not mended. |
+| `test_serve.py` | Prefetching is off in all its tests. | Mended. It is off only where the test must empty the caches. |
+| `test_etcd_salvage.py` | Its case of many machines is now a resumed recovery. | Mended. It runs both ways. |
+| `Secrets.AreNotShownToAnotherUserWhoTookAPort` | It no longer has credentials that were found by announcement. | Mended, for a cluster without TLS. With TLS the certificate is the check. |
 | The simulated archive | A probe's name may have two contents. | Kept. |
 | `CommitArrivesAfterAHandoff` | It does not assert that the lagging owner is a new member. | It catches its planted bug, which needs that. |
 | `FalseDeath.CostsAnArrayThatNeverGrowsOnlyAFewBarriers` | A warm-up without pauses has no bound. | Kept. That is a cost, and no promise. |

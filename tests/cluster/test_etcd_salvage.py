@@ -32,7 +32,8 @@ def test_one_member_brings_back_every_write(make_cluster, trimmed):
     cluster.run("flush")
 
 
-def test_the_steps_for_many_machines_work_beside_a_new_etcd_with_the_same_ids(tmp_path):
+@pytest.mark.parametrize("resumed", [False, True])
+def test_the_steps_for_many_machines_work_beside_a_new_etcd_with_the_same_ids(tmp_path, resumed):
     site = Deployment(tmp_path)
     try:
         site.found()
@@ -44,14 +45,14 @@ def test_the_steps_for_many_machines_work_beside_a_new_etcd_with_the_same_ids(tm
             (tmp_path / f"etcd-{machine}").rename(tmp_path / f"old-{machine}")
         config = tmp_path / "etc/upwell.toml"
 
-        def recover_in_two_runs():
-            # The member that stopped early has just the start of the log, as a cut-off run leaves.
+        def recover():
             words = ["recover", "--config", config, "--from-etcd"]
-            upwell(*words, tmp_path / "old-1")
+            if resumed:  # The member that stopped early has the log's start, as a cut-off run does.
+                upwell(*words, tmp_path / "old-1")
             upwell(*words, tmp_path / "old-3")
             assert "another log" in upwell(*words, tmp_path / "old-1", check=False).stderr
 
-        site.found(recover_in_two_runs)
+        site.found(recover)
         assert site.connect("reader")["a"][:].tolist() == [3] * 4
     finally:
         site.scrap()

@@ -14,9 +14,10 @@ CELLS = np.arange(1, 4 * 6000 + 1, dtype="f4").reshape(4, 6000)
 
 
 @pytest.fixture
-def cluster(make_cluster):
+def cluster(make_cluster, request):
     # A prefetch could bring a chunk back while `lose` is at work.
-    cluster = make_cluster(nodes=2, tls="on", prefetch="off")
+    loses = "fault" in request.fixturenames and request.getfixturevalue("fault") is lose
+    cluster = make_cluster(nodes=2, tls="on", **({"prefetch": "off"} if loses else {}))
     for name in ("public/sst", "secret/sst"):
         array = cluster.connect().create_array(
             name, CELLS.shape, "f4", dims=("time", "x"), chunks=(1, 6000)

@@ -174,9 +174,15 @@ TEST_F(Secrets, AreNotShownToAnotherUserWhoTookAPort) {
     return loop->Run(loop->network().Connect(address)).status();
   };
   EXPECT_TRUE(connect("plain/admin", port.address()).ok());
+  Must(AnnounceCredentials(scratch / "plain/admin", {port.address()}));
+  const TestLoop announced({.node_users = Must(FindCredentials("", {port.address()})).node_users});
+  WithdrawCredentials({port.address()});
+  EXPECT_TRUE(announced->Run(announced->network().Connect(port.address())).ok());
   if (fchown(port.holder().get(), stranger, getegid()) != 0) {
     GTEST_SKIP() << "only root can give a socket to another user";
   }
+  EXPECT_THAT(announced->Run(announced->network().Connect(port.address())).status().message(),
+              HasSubstr("another user"));
   const std::string number = port.address().substr(port.address().rfind(':'));
   for (const std::string host : {"127.0.0.1", "[::ffff:127.0.0.1]"}) {
     if (!connect("guest", host + number).ok() && host.starts_with('[')) continue;  // No IPv6.
