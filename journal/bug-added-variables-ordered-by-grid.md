@@ -14,6 +14,13 @@ or comes first. So `(step, lead_time)` still joins a run along `step`.
 
 **Test.** `test_an_added_variable_is_ordered_as_its_run_but_not_as_a_grid` in `tests/python/test_open_datasets.py`.
 
-**Still open.** Another tester showed that `sst(step, y, x)` is still ordered by `y` if `mask(y, x)` was stored first, and so is one whose time comes after `y` under
-another name. By its dimensions alone it looks like `(member, step, x)` joining a run along `step`. No further fix was tried.
-`test_steps_that_are_added_to_a_grid_are_the_groups_steps` in `tests/python/test_joining.py` is expected to fail.
+**Second fix.** Another tester showed that `sst(step, y, x)` was still ordered by `y` if `mask(y, x)` was stored first. By its dimensions alone it looks like
+`(member, step, x)` joining a run along `step`. So `steps_dim` in `ordering.py` now looks for signs. The stored dimension stays if it shows steps: by its name,
+by durations, by a restart or a window, or because it was chosen. It gives way if it is named as space, or if the new one before it shows steps. With no sign
+on either side the call is refused, and asks for `order`.
+
+**Rejected.** Always taking the first dimension would reorder a run along `cycle` once `(member, cycle, x)` joins, since the catalog does not say that an array has grown.
+
+**Its cost.** `(b, a, x)` added to `(a, x)` needs `order`, where 0.3.0 took `a`.
+
+**Its tests.** `test_steps_that_are_added_to_a_grid_are_the_groups_steps` in `tests/python/test_joining.py`, and those named `test_an_added_variable_...` in `test_open_datasets.py`.

@@ -170,10 +170,7 @@ def test_a_climatology_that_is_moved_into_a_run_of_its_length_keeps_its_steps(st
     assert (run["normals/sst"].shape[0], run["normals/sst"].dropped) == (4, [])
 
 
-@pytest.mark.parametrize(
-    "grid_first",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="they take the grid's order"))],
-)
+@pytest.mark.parametrize("grid_first", [False, True])
 def test_steps_that_are_added_to_a_grid_are_the_groups_steps(store, name, url, grid_first):
     grid = xr.Dataset({"mask": (("y", "x"), np.ones((9, 4)))})
     leads = np.array([0, 6], "m8[h]").astype("m8[s]")

@@ -154,6 +154,12 @@ def test_an_inner_group_with_its_own_steps_takes_no_labels_of_its_run(store, nam
         (("y", "x"), ("time", "y", "x"), "time"),
         (("y", "x"), ("y", "x", "time"), "time"),
         (("y", "x"), ("valid_time", "y", "x"), "valid_time"),
+        (("y", "x"), ("y", "x", "valid_time"), "valid_time"),
+        (("y", "x"), ("t", "y", "x"), "t"),
+        (("latitude", "longitude"), ("number", "latitude", "longitude"), "number"),
+        (("cell",), ("step", "cell"), "step"),
+        (("cycle", "x"), ("x", "cycle"), "cycle"),
+        (("step", "x"), ("member", "step", "x"), "step"),
         (("step", "x"), ("step", "lead_time", "x"), "step"),
         (("member", "time"), ("time", "member"), "member"),
         (("init_time", "x"), ("time", "init_time"), "init_time"),
@@ -168,3 +174,27 @@ def test_an_added_variable_is_ordered_as_its_run_but_not_as_a_grid(
     upwell.to_upwell(ones("old", stored), store.url(name), order=stored[0])
     upwell.to_upwell(ones("new", added), store.url(name), mode="a")
     assert store[name]["new"].order == order
+
+
+def test_an_added_variable_is_refused_if_either_dimension_may_hold_the_steps(store, name, url):
+    upwell.to_upwell(xr.Dataset({"old": (("a", "x"), np.ones((3, 2)))}), url)
+    added = xr.Dataset({"new": (("b", "a", "x"), np.ones((2, 3, 2)))})
+    with pytest.raises(ValueError, match="order='a' or order='b'"):
+        upwell.to_upwell(added, url, mode="a")
+    assert list(store[name]) == ["old"]
+    upwell.to_upwell(added, url, mode="a", order="a")
+    upwell.to_upwell(added.rename(new="newer", b="c"), url, mode="a")
+    assert store[name]["new"].order == store[name]["newer"].order == "a"
+
+
+@pytest.mark.parametrize("sign", ["durations", "restart", "window", "one step"])
+def test_an_added_variable_joins_a_run_that_has_shown_its_steps(store, name, url, sign):
+    steps = 1 if sign == "one step" else 3
+    coords = {"a": np.arange(steps).astype("m8[s]")} if sign == "durations" else {}
+    upwell.to_upwell(xr.Dataset({"old": (("a", "x"), np.ones((steps, 2)))}, coords), url)
+    if sign == "restart":
+        store[name].unpublish(2)
+    elif sign == "window":
+        store[name].retain(5, dim="a")
+    upwell.to_upwell(xr.Dataset({"new": (("b", "a", "x"), np.ones((2, steps, 2)))}), url, mode="a")
+    assert store[name]["new"].order == "a"

@@ -12,7 +12,6 @@ import xarray as xr
 from upwell import _attributes, _native
 from upwell._catalog import Contents, exists, join
 from upwell._commit import Draft, commit
-from upwell._fills import cf_attrs, has_time_units
 from upwell._schema import GroupSchema, Schema, array_specs, group_attributes
 from upwell._session import Session
 from upwell._staging import Staging
@@ -21,10 +20,11 @@ from upwell._xarray.coding import CODING_KEYS
 from upwell._xarray.comparing import Update
 from upwell._xarray.copying import write_through_copy
 from upwell._xarray.encoding import Encoded, encode_new
+from upwell._xarray.ordering import steps_dim
 from upwell._xarray.parts import Write
 from upwell._xarray.storing import Label, may_read, write_hidden
 from upwell._xarray.updating import agreed_labels, check_size, staged, write_later
-from upwell.errors import Error, InvalidArgument, NotFound
+from upwell.errors import Error, NotFound
 
 
 @dataclass(frozen=True)
@@ -151,23 +151,6 @@ def _merged_attributes(
     return _attributes.encode(attrs, {"attributes": list(old | attrs), "arrays": names})
 
 
-def _steps_dim(contents: Contents, added: Schema) -> str | None:
-    """That of the stored arrays, unless they are only a grid to which the new ones bring time."""
-    try:
-        dim = _native.GroupSteps.of(listing := contents.listing(), "").dim
-    except (NotFound, InvalidArgument):  # It has no steps, or several kinds.
-        return None
-    ordered = [info.spec for info in listing.arrays if info.spec.order == dim]
-    if "time" in dim.lower() or any(
-        spec.name.rpartition("/")[2] == dim and has_time_units(cf_attrs(spec)) for spec in ordered
-    ):
-        return dim
-    times = {*added.time_dims()}.difference(*(spec.dims for spec in ordered))
-    # Another time that comes later, as in (step, lead_time), lies within a step.
-    leads = (v.dims[: v.dims.index(dim)] for v in added.variables.values() if dim in v.dims)
-    return None if "time" in times or any(map(times.intersection, leads)) else dim
-
-
 def _join_steps(
     draft: Draft, now: Contents, infos: Mapping[str, _native.ArrayInfo], publish: bool
 ) -> None:
@@ -214,7 +197,7 @@ def add(
     dims = {dim for variable in schema.variables.values() for dim in variable.dims}
     idle = {dim for group in stored.values() for dim in group.sizes()} - dims
     chunks = {dim: length for dim, length in (layout.chunks or {}).items() if dim not in idle}
-    order = layout.order or _steps_dim(contents, schema)
+    order = layout.order or steps_dim(contents, schema)
     specs = array_specs(schema, chunks, None if order in idle else order)
     groups = group_attributes(schema)
     staging = Staging(session, contents.ref, replace=True, remedy="")
