@@ -10,6 +10,9 @@ Somebody makes another array of that shape, and the handle reads and overwrites 
 **Fix.** Whenever a known node registers again, the counter jumps by a random amount below 2^26, which the registration carries. A copy cannot
 run without that. The log cannot tell a full stop from other restarts, so all count.
 
-**Cost.** One field in a registration, once all nodes run 0.4.0. So a copy from before that upgrade is not covered. A given old id recurs with a chance of about one in 67 million for each new array.
+That first fix left two holes, which the next tester found. A copy from before the upgrade registers all its nodes at the old level, and after
+`recover` no node is known. So the counter also jumps when the level rises, by a digest of the nodes' random nonces, and at every registration of a recovered cluster.
 
-**Test.** `test_a_handle_means_no_other_array_after_all_disks_are_put_back` in `tests/cluster/test_restored_clients.py`, which failed before.
+**Cost.** One field in a registration, once all nodes run 0.4.0. Arrays that are made while a node still runs 0.3.0 are not covered. A given old id recurs with a chance of about one in 67 million for each new array.
+
+**Test.** `test_a_handle_means_no_other_array_after_all_disks_are_put_back` in `tests/cluster/test_restored_clients.py`, whose three cases each failed before.

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "log/layout_rules.h"
+#include "log/membership.h"
 #include "log/references.h"
 #include "log/state.h"
 
@@ -49,6 +50,7 @@ Level NextLevel(const LogState& state) {
 
 void RaiseLevel(LogState& state, Level level) {
   if (std::exchange(state.level, level) < Level::kRelease04 && level >= Level::kRelease04) {
+    SkipArrayIds(state, DigestOfStarts(state));
     GiveGroupsIds(state);
     UncoverAllAttached(state);
   }

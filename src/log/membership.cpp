@@ -62,9 +62,8 @@ Status Register(LogState& state, const pb::Register& request) {
   NodeEntry& node = state.nodes[id];
   if (node.drained) return Error(Code::kPermissionDenied, "node {} was drained", Raw(id));
   if (node.member != MemberId{} && node.registration.nonce() == request.nonce()) return Outdated();
-  // If the whole cluster was put back to a copy, programs may hold handles to the next ids.
-  if (state.level >= Level::kRelease04 && node.member != MemberId{})
-    state.next_array += request.skipped_ids() % kMaxSkippedIds;
+  if (state.level >= Level::kRelease04 && (node.member != MemberId{} || state.found.era() != 0))
+    SkipArrayIds(state, request.skipped_ids());
   (void)Expel(state, node.member);
   node.quarantine.clear();
   node.registration = request;
@@ -180,6 +179,16 @@ Status ApplyMembership(LogState& state, const pb::Record& record) {
   UPWELL_TRY(Dispatch(state, record));
   state.map_version = state.version;
   return {};
+}
+
+std::uint64_t DigestOfStarts(const LogState& state) {
+  std::uint64_t digest = 0;
+  for (const auto& [id, node] : state.nodes) digest += node.registration.nonce();
+  return digest;
+}
+
+void SkipArrayIds(LogState& state, std::uint64_t random) {
+  state.next_array += random % kMaxSkippedIds;
 }
 
 }  // namespace upwell

@@ -100,11 +100,14 @@ Task<Status> CopyManifests(Runtime& runtime, Archive& source, Archive& destinati
   });
 }
 
-Task<Status> PruneManifests(Archive& archive, const LogState& point) {
+Task<Status> PruneManifests(Archive& archive, std::span<const LogState> points) {
   UPWELL_CO_LET(sizes, co_await SizesIn(archive, kManifestFolder));
-  for (const auto& [name, size_bytes] : sizes) {
-    if (IsManifestOfGoneArray(name, *point.catalog, point.next_array))
-      UPWELL_CO_TRY(co_await archive.Remove(name));
+  for (const auto& object : sizes) {
+    const auto is_gone_by = [&](const LogState& point) {
+      return IsManifestOfGoneArray(object.first, *point.catalog, point.next_array);
+    };
+    if (std::ranges::all_of(points, is_gone_by))
+      UPWELL_CO_TRY(co_await archive.Remove(object.first));
   }
   co_return Status();
 }

@@ -17,8 +17,9 @@ std::string DescribeAttached(std::string_view lead, std::span<const std::string>
 // Copies the manifests that the catalog needs. Adds their objects, and any damage, to `backup`.
 Task<Status> CopyManifests(Runtime& runtime, Archive& source, Archive& destination,
                            const Catalog& catalog, const BackupOptions& options, Backup& backup);
-// Deletes those of the arrays that were gone by this point.
-Task<Status> PruneManifests(Archive& archive, const LogState& point);
+// Deletes those of the arrays that were gone by every one of these points. After a cluster was put
+// back to a copy, an older point may have higher ids.
+Task<Status> PruneManifests(Archive& archive, std::span<const LogState> points);
 
 Task<Status> NoteMissingManifests(Runtime& runtime, Archive& archive, const Catalog& catalog,
                                   std::vector<std::string>& damage);

@@ -94,15 +94,15 @@ ShardRoot RootIn(const LogState& point, std::size_t shard) {
 Task<Status> Prune(Archive& destination, const LogState& newest,
                    const std::vector<BackupMoment>& kept, ShardCopier& copier) {
   std::vector<std::vector<ShardRoot>> roots(newest.shards.size());
-  LogState oldest = newest;
+  std::vector<LogState> points{newest};
   for (const BackupMoment& moment : kept) {
     Result<LogState> state = co_await ReadRecoveryPoint(destination, moment.taken_at);
     // Someone may yet mend it, so all stays until it has expired.
     if (!state.ok()) co_return state.code() == Code::kDataLoss ? Status() : state.status();
-    oldest = *std::move(state);
-    for (std::size_t i = 0; i < roots.size(); ++i) roots[i].push_back(RootIn(oldest, i));
+    points.push_back(*std::move(state));
+    for (std::size_t i = 0; i < roots.size(); ++i) roots[i].push_back(RootIn(points.back(), i));
   }
-  UPWELL_CO_TRY(co_await PruneManifests(destination, oldest));
+  UPWELL_CO_TRY(co_await PruneManifests(destination, points));
   co_return co_await ForEach(roots.size(), kShardsAtOnce, [&](std::size_t i) {
     return copier.Prune(RootIn(newest, i), roots[i]);
   });

@@ -5,8 +5,10 @@ import shutil
 
 import numpy as np
 import pytest
+import xarray as xr
+from harness import ROOT, wait_until
 from harness import upwell as command
-from harness import wait_until
+from stored_cluster import SETTINGS, unpack
 
 import upwell
 
@@ -95,7 +97,16 @@ def take_copy(cluster, copy):
     return copy
 
 
-def test_a_handle_means_no_other_array_after_all_disks_are_put_back(cluster, tmp_path):
+@pytest.mark.parametrize("copied", ["in use", "before the upgrade", "just after a recovery"])
+def test_a_handle_means_no_other_array_after_all_disks_are_put_back(make_cluster, tmp_path, copied):
+    cluster = make_cluster(**SETTINGS)
+    if copied == "before the upgrade":
+        unpack(ROOT / "tests/stored/0.3.0.tar.xz", cluster)
+    if copied == "just after a recovery":
+        cluster.connect().create_array("first", (4,), "int32")
+        cluster.run("flush")
+        cluster.down()
+        command("recover", "--dir", cluster.dir, "--discard-etcd")
     copy = take_copy(cluster, tmp_path / "copy")
     mine = cluster.connect(timeout=20).create_array("mine", (4,), "int32")
     mine[:] = 1
@@ -123,3 +134,50 @@ def test_connecting_again_helps_after_all_disks_are_put_back(cluster, tmp_path):
     with pytest.raises(upwell.Unavailable, match="connect again"):
         old["sea"]
     assert dict(cluster.connect()["sea"].attrs) == {}
+
+
+def test_a_stream_gives_no_undone_cells_after_all_disks_are_put_back(cluster, tmp_path):
+    array = cluster.connect(timeout=60).create_array("a", (12, 16), "int32", chunks=(1, 1))
+    copy = take_copy(cluster, tmp_path / "copy")
+    busy = cluster.connect().create_array("busy", (1,), "int32")
+    for count in range(100):
+        busy[0] = count
+    array[:] = 2
+    blocks = array.stream(range(12))
+    for _ in range(4):
+        assert (next(blocks) == 2).all()
+    wait_until(lambda: array.stats().ahead_bytes > 4 * 16 * 4)
+    put_back(cluster, copy)
+
+    other = cluster.connect(timeout=21)
+    other["a"][:] = 7
+    busy = other.create_array("busy", (1,), "int32")
+    for count in range(600):  # The log grows longer than it was.
+        busy[0] = count
+    assert [block.tolist() for block in blocks] == [[7] * 16] * 8
+
+
+def test_a_backup_keeps_new_manifests_beside_a_moment_that_was_undone(make_cluster, tmp_path):
+    folder, backup = tmp_path / "sources", tmp_path / "backup"
+    folder.mkdir()
+    for start in range(0, 2400, 40):  # So many chunks that the log cannot hold their manifest.
+        part = xr.Dataset({"v": (("time", "x"), np.full((40, 4), start, "f4"))})
+        part.coords["time"] = np.arange(start, start + 40)
+        part.to_netcdf(folder / f"{start:04}.nc", encoding={"v": {"chunksizes": (1, 4), "zlib": 1}})
+    cluster = make_cluster(sources=folder)
+    cluster.connect().create_array("busy", (1,), "int32")
+    copy = take_copy(cluster, tmp_path / "copy")
+    for _ in range(3):  # Each start makes the ids higher.
+        cluster.down()
+        cluster.up()
+    cluster.run("backup", backup)
+    put_back(cluster, copy)
+
+    connection = cluster.connect(timeout=21)
+    upwell.attach_files(folder, connection, "x", workers=2)
+    busy = connection["busy"]
+    for count in range(3000):  # The log grows longer than it was.
+        busy[0] = count
+    cluster.run("backup", backup)
+    cluster.run("restore", backup, "x", "--as=again")
+    assert connection["again/v"][::40, 0].tolist() == list(range(0, 2400, 40))

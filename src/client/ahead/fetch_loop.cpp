@@ -42,6 +42,12 @@ void AddOtherMoves(const Box& first, const ArrayEntry& array, std::vector<Boxes>
   }
 }
 
+// For cells of several answers. If those differ, no node will take the cells for unchanged.
+std::uint64_t CommonStarts(std::uint64_t a, std::uint64_t b) {
+  constexpr std::uint64_t kMixed = 1;
+  return a == 0 || b == 0 || a == b ? std::max(a, b) : kMixed;
+}
+
 }  // namespace
 
 bool IsOpeningGuess(const Reader& reader, const Box& first, const Box& second) {
@@ -191,6 +197,8 @@ Task<Status> SliceBuffer::Fetch(Client& client, const Reader& reader, const Hint
   if (held) {
     Share& all =
         buffer.shares.emplace_back(Share{.history = {.held = true, .lo = *held, .hi = *held}});
+    for (const auto& slice : slices_)
+      all.history.starts = CommonStarts(all.history.starts, slice->starts);
     std::erase_if(buffer.shares.front().parcel.pieces, [&](const PieceRef& piece) {
       const bool has = Has(piece);
       if (has) all.parcel.Add(piece);
@@ -203,17 +211,20 @@ Task<Status> SliceBuffer::Fetch(Client& client, const Reader& reader, const Hint
   // all of one version, but none of it had changed again by the earliest answer.
   Version newest{};
   Version known_until = kLatest;
+  std::uint64_t starts = 0;
   for (const auto& slice : slices_) slice->arrived.clear();
   for (const Share& share : buffer.shares) {
     if (!share.history.held) continue;
     newest = std::max(newest, share.history.lo);
     known_until = std::min(known_until, share.history.hi);
+    starts = CommonStarts(starts, share.history.starts);
     for (const PieceRef& piece : share.parcel.pieces) {
       if (!status.ok()) slices_[SliceOf(piece)]->arrived.insert(KeyOf(piece));
     }
   }
   for (const auto& slice : slices_) {
     if (status.ok() || !slice->arrived.empty()) slice->version = status.ok() ? newest : known_until;
+    slice->starts = starts;
     slice->slowest = buffer.slowest;
   }
   co_return status;

@@ -40,6 +40,7 @@ struct Slice {
   // The fetcher's until `fetching` is false and `claimed` true, and then the reader's.
   std::shared_ptr<std::byte> cells;
   std::optional<Version> version;  // At which the cells were these. Empty if there are none yet.
+  std::uint64_t starts = 0;        // As in `ReadResponse`.
   // If a fetch failed halfway, the only pieces that it has, by box and ordinal.
   std::set<std::pair<std::size_t, std::int64_t>> arrived;
   Tier slowest = Tier::kMemory;

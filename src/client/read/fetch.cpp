@@ -377,6 +377,7 @@ Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
   share.history.held = true;
   share.history.lo = Version{response.lo()};
   share.history.hi = Version{response.hi()};
+  share.history.starts = response.starts();
   client_.NoteMapVersion(response.map_version());
   retry_.NoteProgress();
   // A guess's cells are used only under a lease, which has its own word, or once they are checked.
@@ -464,6 +465,7 @@ pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const Rea
   request.set_at(reader.snapshot() ? reader.snapshot()->version : 0);
   request.set_has_cells(share.history.held);
   request.set_known_lo(Raw(share.history.lo));
+  request.set_known_starts(share.history.starts);
   request.set_reader(Raw(reader.id(client)));
   request.set_scan(buffer.pieces >= kLeastScanPieces);
   request.set_overdue(share.history.overdue);

@@ -2,6 +2,7 @@
 
 #include "base/sabotage.h"
 #include "log/breadth.h"
+#include "log/membership.h"
 #include "node/archive/archive_names.h"
 
 namespace upwell {
@@ -168,7 +169,10 @@ Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, 
 Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& plan,
                                 MonotonicTime deadline, ReadAnswer& answer) {
   answer.message.set_hi(Raw(plan.moment.at));
-  if (request.has_cells() && co_await Unchanged(plan, Version{request.known_lo()})) {
+  answer.message.set_starts(DigestOfStarts(log_.state()));
+  const bool same_starts =
+      request.known_starts() == 0 || request.known_starts() == answer.message.starts();
+  if (request.has_cells() && same_starts && co_await Unchanged(plan, Version{request.known_lo()})) {
     answer.message.set_unchanged(true);
     answer.message.set_lo(request.known_lo());
     co_return Status();
