@@ -16,7 +16,7 @@ starts.
 **Tried.** Putting the horizon's record at the head of the queue needs two records and a second path into the log. Answering "not now" until
 the record comes is simpler. The first tests stopped the clocks of all nodes, after which no node can know that time has passed.
 
-**Left.** Positions are noted once a second, and a stall of up to two seconds is not seen as a gap, so the window may end that much late. A request
+**Left.** The window also ended a little late, which [has its own entry](bug-write-window-ends-late.md). A request
 that is delayed for most of a window, and whose batch is then held up inside etcd for less than one, may land up to that much late. The checks by
 the clock need level 4.
 

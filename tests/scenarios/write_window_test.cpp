@@ -67,6 +67,27 @@ TEST_F(DelayedCommit, StandsWithinTheWindow) {
   EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_COMMITTED);
 }
 
+TEST_F(DelayedCommit, StandsUntilShortlyBeforeTheWindowEnds) {
+  scenario.world.RunFor(kWindow - 2s);
+  EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_COMMITTED);
+}
+
+TEST_F(DelayedCommit, IsRefusedAsSoonAsTheWindowHasPassed) {
+  for (int i = 0; i < 8; ++i) {  // At every point between two of the committer's records.
+    scenario.world.RunFor(700ms);
+    change.set_id_low(change.id_low() + 1);
+    change.mutable_edits(0)->mutable_create_group()->set_name(fmt::format("late-{}", i));
+    change.set_began(Raw(scenario.world.Run(scenario.testbed.client.RecentPosition())));
+    scenario.world.RunFor(kWindow);
+    pb::CommitResponse::Verdict verdict = Deliver();
+    if (verdict == pb::CommitResponse::VERDICT_NOT_NOW) {  // The log has yet to catch up.
+      scenario.world.RunFor(1s);
+      verdict = Deliver();
+    }
+    EXPECT_EQ(verdict, pb::CommitResponse::VERDICT_TOO_OLD) << i;
+  }
+}
+
 TEST_F(DelayedCommit, IsRefusedByACommitterThatStartedSince) {
   scenario.world.RunFor(kWindow * 3 / 4);
   RestartEachNode();
