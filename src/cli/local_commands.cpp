@@ -17,6 +17,7 @@ Status Up(Arguments arguments) {
   if (arguments.contains("at") && !arguments.contains("from"))
     return Error(Code::kInvalidArgument, "--at goes with --from");
   LocalCluster cluster(arguments.extract("dir").mapped());
+  if (!arguments.contains("from")) return Print(cluster.Up(arguments));
   const auto seed = [&]() -> Status {
     UPWELL_LET(runtime, HostRuntime::Create());
     UPWELL_LET(setup, ReadNodeSetup({{"config", cluster.ConfigPath()}, {"dir", "."}}));
@@ -24,7 +25,13 @@ Status Up(Arguments arguments) {
     if (recovery.ok()) fmt::print(stderr, "{}", ToString(*recovery));
     return recovery.status();
   };
-  return Print(arguments.contains("from") ? cluster.Up(arguments, seed) : cluster.Up(arguments));
+  const auto seeded = [&]() -> Status {
+    UPWELL_LET(runtime, HostRuntime::Create());
+    UPWELL_LET(setup, ReadNodeSetup({{"config", cluster.ConfigPath()}, {"dir", "."}}));
+    std::ignore = runtime->Run(EndSeeding(*runtime, setup));
+    return {};
+  };
+  return Print(cluster.Up(arguments, seed, seeded));
 }
 
 }  // namespace

@@ -35,8 +35,10 @@ Task<Status> SeedAndReport(HostRuntime& runtime, const NodeSetup& setup,
   if (arguments.contains("from_etcd"))
     co_return co_await Salvage(runtime, setup, arguments.at("from_etcd"));
   const auto recovery = co_await SeedLog(runtime, setup, arguments, RecoveredNodes::kSame);
-  if (recovery.ok()) fmt::print("{}", ToString(*recovery));
-  co_return recovery.status();
+  UPWELL_CO_TRY(recovery);
+  std::ignore = co_await EndSeeding(runtime, setup);
+  fmt::print("{}", ToString(*recovery));
+  co_return Status();
 }
 
 Task<Status> ListLosses(HostRuntime& runtime, const NodeSetup& setup, Paths node_dirs) {

@@ -43,11 +43,12 @@ Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
     }
     UPWELL_CO_TRY(Blame("--from", copied));
   }
-  UPWELL_CO_LET(recovery,
-                co_await RecoverLog(runtime, *stores.log, *stores.archive, if_damaged, nodes));
-  // If the mark stays, the cluster's first pulse makes it void.
-  std::ignore = co_await EndRestoringCopy(*stores.archive);
-  co_return recovery;
+  co_return co_await RecoverLog(runtime, *stores.log, *stores.archive, if_damaged, nodes);
+}
+
+Task<Status> EndSeeding(HostRuntime& runtime, const NodeSetup& setup) {
+  UPWELL_CO_LET(stores, OpenSharedStores(runtime, setup));
+  co_return co_await EndRestoringCopy(*stores.archive);
 }
 
 }  // namespace upwell

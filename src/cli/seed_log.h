@@ -13,4 +13,8 @@ Task<Status> AwaitEmptyLog(LogStore& log);
 Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
                                const Arguments& arguments, RecoveredNodes nodes);
 
+// Call once the seeded etcd is sure to be kept. Until then a copy from a backup can be made again.
+// A failure does no harm, since the cluster's first pulse has the same effect.
+Task<Status> EndSeeding(HostRuntime& runtime, const NodeSetup& setup);
+
 }  // namespace upwell

@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMaxLocalNodes = 1024;
+constexpr std::string_view kRestoringNote = "run/restoring";  // While `up --from` is unfinished.
 
 Result<std::int64_t> RackCount(const Arguments& arguments) {
   return Blame("--racks", ParseInteger(ValueOr(arguments, "racks", "0"), 0, kMaxLocalNodes));
@@ -83,7 +84,8 @@ LocalCluster::LocalCluster(const fs::path& dir, bool tied)
     : dir_(fs::weakly_canonical(fs::absolute(dir))), tied_(tied) {}
 
 Result<std::string> LocalCluster::Up(const Arguments& arguments,
-                                     const std::function<Status()>& seed) {
+                                     const std::function<Status()>& seed,
+                                     const std::function<Status()>& seeded) {
   UPWELL_TRY(CheckArguments(arguments));
   umask(077);  // Inherited by etcd and the nodes.
   fs::create_directories(dir_);
@@ -97,8 +99,9 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments,
           "{} holds a cluster already. Leave out --from to start it, or choose a new --dir",
           dir_.string());
     }
+    UPWELL_TRY(seed ? NoteRestoring() : CheckRestored());
   } else {
-    UPWELL_TRY(saved.code() == Code::kNotFound ? Create(arguments) : saved.status());
+    UPWELL_TRY(saved.code() == Code::kNotFound ? Create(arguments, bool(seed)) : saved.status());
   }
   if (!fs::exists(dir_ / "credentials")) {
     UPWELL_TRY(KillAll());  // Any that still run know only the lost secrets.
@@ -111,8 +114,8 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments,
     LocalEtcd etcd(dir_, plan_, /*tied=*/true);
     UPWELL_TRY(CheckPorts(plan_, etcd, Nodes()));
     UPWELL_TRY(etcd.Refound(seed));
-    plan_.etcd_founded = true;
-    UPWELL_TRY(plan_.Save(dir_));
+    UPWELL_TRY(NoteRestored());
+    UPWELL_TRY(seeded());
   }
   auto addresses = StartMissing();
   if (!addresses.ok() && !plan_.formed) UPWELL_TRY(KillAll());
@@ -122,6 +125,7 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments,
 Result<std::string> LocalCluster::AddNode() {
   UPWELL_LET(lock, LockAndLoad());
   UPWELL_TRY(ClaimArchive());
+  UPWELL_TRY(CheckRestored());
   UPWELL_TRY(PlanNodes(1));
   return StartMissing();
 }
@@ -143,7 +147,8 @@ Status LocalCluster::RefoundEtcd(bool discard, const std::function<Status()>& se
                  "back to what is in the archive all the same, add --discard-etcd");
   }
   UPWELL_TRY(CheckPorts(plan_, etcd, Nodes()));
-  return etcd.Refound(seed);
+  UPWELL_TRY(etcd.Refound(seed));
+  return NoteRestored();
 }
 
 Result<std::vector<fs::path>> LocalCluster::NodeDirs() {
@@ -158,7 +163,7 @@ Result<Fd> LocalCluster::LockAndLoad() {
   return std::move(lock);
 }
 
-Status LocalCluster::Create(const Arguments& arguments) {
+Status LocalCluster::Create(const Arguments& arguments, bool restoring) {
   for (const auto& entry : fs::directory_iterator(dir_)) {
     const std::string name = entry.path().filename();
     if (entry.path() == ConfigPath() || name == "credentials" || name.starts_with("etcd-") ||
@@ -169,6 +174,7 @@ Status LocalCluster::Create(const Arguments& arguments) {
     }
   }
   fs::create_directory(dir_ / "run");
+  if (restoring) UPWELL_TRY(NoteRestoring());
   UPWELL_LET(ports, ReservePorts(2 * kEtcdMembers, dir_ / "run", held_ports_));
   for (int i = 0; i < kEtcdMembers; ++i) {
     plan_.etcd.push_back({ports.at(i), ports.at(kEtcdMembers + i)});
@@ -197,6 +203,25 @@ Status LocalCluster::ClaimArchive() const {
   }
   UPWELL_TRY(MakeDirectories(note.parent_path()));
   return ReplaceFile(note, dir_.native());
+}
+
+Status LocalCluster::NoteRestoring() const {
+  UPWELL_TRY(MakeDirectories(dir_ / "run"));
+  return ReplaceFile(dir_ / kRestoringNote, "");
+}
+
+// A new, empty etcd would hide the backup's arrays, or shut the directory for good.
+Status LocalCluster::CheckRestored() const {
+  if (plan_.etcd_founded || !fs::exists(dir_ / kRestoringNote)) return {};
+  return Error(Code::kInvalidArgument,
+               "`up --from` has not finished in {}. Run it again, or choose a new --dir",
+               dir_.string());
+}
+
+Status LocalCluster::NoteRestored() {
+  if (!std::exchange(plan_.etcd_founded, true)) UPWELL_TRY(plan_.Save(dir_));
+  fs::remove(dir_ / kRestoringNote);
+  return {};
 }
 
 Status LocalCluster::CheckLayout(const Arguments& arguments) const {

@@ -24,8 +24,10 @@ class LocalCluster {
 
   // Makes the cluster, or starts what is missing from it, and gives its addresses once every shard
   // has two serving members. Settings among the `arguments` are saved, for nodes that start later.
-  // With `seed`, it must be new, and that is called to fill etcd before any node starts.
-  Result<std::string> Up(const Arguments& arguments, const std::function<Status()>& seed = {});
+  // With `seed`, it must be new, and that is called to fill etcd before any node starts. An
+  // interruption calls for the same again, until `seeded` is called.
+  Result<std::string> Up(const Arguments& arguments, const std::function<Status()>& seed = {},
+                         const std::function<Status()>& seeded = {});
   // Like `Up`, with one more node.
   Result<std::string> AddNode();
   // Kills every process. Nothing acknowledged is lost, so there is nothing to hand over.
@@ -40,8 +42,11 @@ class LocalCluster {
 
  private:
   Result<Fd> LockAndLoad();
-  Status Create(const Arguments& arguments);
+  Status Create(const Arguments& arguments, bool restoring);
   Status ClaimArchive() const;
+  Status NoteRestoring() const;
+  Status CheckRestored() const;
+  Status NoteRestored();
   Status CheckLayout(const Arguments& arguments) const;
   Status SaveSettings(const Arguments& changes);
   Status PlanNodes(int count);

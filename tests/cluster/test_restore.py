@@ -2,10 +2,11 @@
 
 import json
 import shutil
+import subprocess
 
 import numpy as np
 import pytest
-from harness import upwell
+from harness import BINARY, upwell
 
 from upwell import connect
 
@@ -143,3 +144,24 @@ def test_a_backup_keeps_its_last_moments(cluster, tmp_path):
     cluster.run("backup", backup, "--keep", "2")
     assert len(moments()) == 2
     assert "keeps no moment" in refusal("restore", backup, "run", "--as", "x", "--at", first)
+
+
+@pytest.mark.parametrize("sign", ["cluster.json", "archive/cluster/*-*", "etcd-3"])
+def test_a_killed_start_from_a_backup_can_be_finished_and_is_never_empty(cluster, tmp_path, sign):
+    cells, drill = fill(cluster.connect()), tmp_path / "drill"
+    cluster.run("backup", tmp_path / "backup")
+    plain = ["up", "--dir", drill, "--memory", "128MiB", "--disk", "512MiB"]
+    whole = [*plain, "--from", tmp_path / "backup"]
+    try:
+        first = subprocess.Popen([BINARY, *whole])
+        while first.poll() is None and not list(drill.glob(sign)):
+            pass
+        first.kill()
+        first.wait()
+        done = upwell(*plain, check=False)
+        if done.returncode != 0:
+            assert "`up --from` has not finished" in done.stderr
+            done = upwell(*whole)
+        check(connect(done.stdout.strip()), "run", cells)
+    finally:
+        upwell("down", "--dir", drill)
