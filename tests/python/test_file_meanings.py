@@ -394,3 +394,26 @@ def test_each_file_is_unpacked_by_its_own_integer_scale(request, how, scales, ma
 def test_wide_counts_with_integer_scales_are_not_attached_unscaled(attach):
     with pytest.raises(ValueError, match="import it instead"):
         attach(scaled_by(np.int64([2, 10]), "i8"))
+
+
+@pytest.mark.parametrize("append", [False, True])
+@pytest.mark.parametrize(
+    ("usual", "second", "days"),
+    [
+        ([1, 3, 5, 9], [5, 1, 9, 3], [0, 1, 2]),
+        ([1, 3, 5, 9], [9, 5, 3, 1], [0, 1, 2]),
+        ([5, 1, 9, 3], [5, 1, 9, 3], [0, 1, 2]),
+        ([9, 5, 3, 1], [9, 5, 5, 1], [2, 1, 0]),
+    ],
+)
+def test_a_series_runs_backwards_only_if_all_its_files_do(
+    store, name, tmp_path, usual, second, days, append
+):
+    files = [tmp_path / f"{day}.nc" for day in range(3)]
+    for day, hours in enumerate([usual, second, usual]):
+        time = np.datetime64("2020-01-01", "ns") + (np.array(hours) + 24 * day).astype("m8[h]")
+        reports = xr.Dataset({"day": ("obs", np.full(4, day))}, {"time": ("obs", time)})
+        reports.to_netcdf(files[day], unlimited_dims="obs")
+    for batch in [[files[day]] for day in days] if append else [files]:
+        group = upwell.import_files(batch, store, name, workers=2, append=append)
+    assert group["day"][::4].tolist() == days

@@ -90,7 +90,8 @@ def _in_turn(path: str, labels: Sequence[list[Any]], files: Sequence[Source]) ->
     """Files without labels come last. Raises ValueError if labels overlap."""
     labelled = list(zip(labels, files, strict=True))
     pairs = [(at, file) for at, file in labelled if at]
-    sign = -1 if any(at[0] > at[-1] for at, _ in pairs) else 1
+    changing = [at for at, _ in pairs if min(at) < max(at)]
+    sign = -1 if changing and all(at == sorted(at, reverse=True) for at in changing) else 1
     pairs.sort(key=lambda pair: sign * pair[0][0])
     for (earlier, a), (later, b) in itertools.pairwise(pairs):
         if not max(sign * at for at in earlier) < min(sign * at for at in later):
