@@ -246,3 +246,20 @@ def test_a_longer_label_is_appended_but_not_twice(load, tmp_path):
     with pytest.raises(ValueError, match="twice"):
         load(files[0], append=True, dim="band")
     assert_equal(xr.load_dataset(group), joined(files, "band"))
+
+
+@pytest.mark.parametrize("how", ["files", "xarray"])
+@pytest.mark.parametrize(("unit", "calendar"), [("months", "360_day"), ("common_years", "noleap")])
+def test_times_that_count_months_or_years_are_appended(load, url, how, unit, calendar, tmp_path):
+    files = [
+        write(tmp_path / f"{n}.nc", [0, 1], f"{unit} since 200{2 * n}-01-01", v=("f4", [n, n], {}))
+        for n in range(2)
+    ]
+    for path in files:
+        with netCDF4.Dataset(path, "a") as file:
+            file["time"].calendar = calendar
+        if how == "files":
+            load(path, append=True)
+        else:
+            upwell.to_upwell(xr.load_dataset(path), url, append_dim="time")
+    assert_equal(xr.load_dataset(url), joined(files))

@@ -9,6 +9,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
+import cftime
 import dask.array as da
 import numpy as np
 import pandas as pd
@@ -25,6 +26,8 @@ CODING_KEYS = (*SCALE_KEYS, *MARKER_KEYS, "_Unsigned", "_Encoding", "units", "ca
 FLOAT_TIME_ERROR = np.timedelta64(10, "us")
 # Cells are encoded in runs, so that the copies on the way stay small.
 RUN_CELLS = 1 << 18
+# Calendars with years of one length have them. xarray reads them, but cannot write them.
+_LONG_UNITS = ("month", "common_year")
 
 
 def is_time(values: Any) -> bool:
@@ -67,7 +70,10 @@ def _counted(
         encoding.setdefault("calendar", "standard")
     elif values.dtype.kind in "biu" or (values.dtype.kind == "f" and dtype.itemsize > 2):
         values = values.astype(np.float64)  # float32 would lose more than the packing does.
-    counts = conventions.encode_cf_variable(xr.Variable("cell", values, {}, encoding)).values
+    if values.dtype == object and str(coding.get("units")).lower().lstrip().startswith(_LONG_UNITS):
+        counts = np.asarray(cftime.date2num(values, coding["units"], str(encoding["calendar"])))
+    else:
+        counts = conventions.encode_cf_variable(xr.Variable("cell", values, {}, encoding)).values
     counts = counts.astype(dtype, copy=False)
     back = _decoded(counts, coding, values.dtype)
     if is_time(values):
