@@ -12,6 +12,6 @@ another name count, as they do for an append.
 
 **Cost.** Such a commit lists the groups above it. That was not timed.
 
-**Left.** C++'s `WriteAsync` does not compare the dates that it writes, so that waits until step 0 or 1 is published.
+C++'s `WriteAsync` was left out, and [fixed later](bug-async-dates-are-not-compared.md).
 
 **Test.** `test_a_window_goes_by_the_dates_however_a_group_joins` in `tests/python/test_joining.py`.

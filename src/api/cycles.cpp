@@ -40,6 +40,7 @@ struct Cycle {
   std::optional<CycleDate> named;
   std::set<std::string> variables;  // Those that have begun, as `VariablesIn` names them.
   std::set<std::string> dating;     // Those of them that gave `begins`.
+  std::map<std::string, std::set<std::string>> unbegun;  // The variables of each other series.
 };
 
 // Takes what `Calendar::Format` gives.
@@ -171,6 +172,10 @@ Status ReadDates(const Cluster& cluster, Cycle& cycle, bool for_unpublished) {
     const std::set<std::string> variables = VariablesIn(cycle, arrays, for_unpublished);
     cycle.variables.insert(variables.begin(), variables.end());
     if (!first) awaited.insert(CyclePattern(group));
+    for (const ArrayInfo& array : arrays) {
+      if (!first && !labels.contains(array.spec.name))
+        cycle.unbegun[group].merge(VariablesIn(cycle, {array}, /*for_unpublished=*/true));
+    }
     if ((!first && !for_unpublished) || dated.contains(CyclePattern(group))) continue;
     const std::int64_t length = arrays.front().spec.shape[arrays.front().order_dim];
     const bool is_later = first.value_or(0) > 0;
@@ -230,11 +235,30 @@ bool HasWhatDates(const Cycle& cycle, const Cycle& other) {
       other.dating, [&](const std::string& name) { return cycle.variables.contains(name); });
 }
 
+// Whether they include a variable of each series that the cycle holds but has not published.
+bool CoverUnbegun(const std::set<std::string>& variables, const Cycle& cycle) {
+  return std::ranges::all_of(cycle.unbegun, [&](const auto& series) {
+    return std::ranges::find_first_of(series.second, variables) != series.second.end();
+  });
+}
+
+// Where no cycle publishes: whether `next` holds more than a grid, as far as `cycle` shows.
+bool HoldsSeriesOf(const Cycle& next, const Cycle& cycle) {
+  std::set<std::string> held;
+  for (const auto& [group, variables] : next.unbegun)
+    held.insert(variables.begin(), variables.end());
+  return CoverUnbegun(held, cycle);
+}
+
 // Whether `next` has begun more than what is static, as far as `cycle` shows what there is to
 // begin.
 bool MayReplace(const Cycle& next, const Cycle& cycle) {
   if (cycle.begins && next.begins > cycle.begins) return true;
   if (cycle.begins && !HasWhatDates(next, cycle)) return false;
+  // Its forecast may be whole though it is not published, or be about to be written again.
+  const bool may_lack_forecast = cycle.begins || !cycle.published || HasRestarted(cycle);
+  if (may_lack_forecast && next.begins <= cycle.named && !CoverUnbegun(next.variables, cycle))
+    return false;
   return next.variables == cycle.variables ||
          !std::ranges::includes(cycle.variables, next.variables);
 }
@@ -269,8 +293,9 @@ void RemoveOld(const std::vector<Cycle>& all, std::int64_t keep, bool all_count,
     const auto is_newer = [&](const Cycle* other) {
       // The rows of a mask are published too.
       const bool has_steps = other->begins || other->dim == cycle->dim || !cycle->published;
-      return (all_count || (other->published && has_steps && MayReplace(*other, *cycle))) &&
-             IsOlder(*cycle, *other);
+      const bool counts = all_count ? HoldsSeriesOf(*other, *cycle)
+                                    : other->published && has_steps && MayReplace(*other, *cycle);
+      return counts && IsOlder(*cycle, *other);
     };
     if (!spared.contains(cycle->name) && std::ranges::count_if(cycles, is_newer) >= keep)
       transaction.edits.emplace_back(edit::Remove{cycle->reference});

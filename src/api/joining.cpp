@@ -307,6 +307,13 @@ class Exempter {
       for (std::string above = ParentOf(group); !above.empty(); above = ParentOf(above))
         stays = stays || dims.contains({above, dim});
       if (stays) continue;
+      UPWELL_LET(left, StepsAbove(moved.name, dim));
+      UPWELL_LET(joined, StepsAbove(to, dim));
+      const bool was_hidden = moved.name.find("/.") != std::string::npos;
+      if (!was_hidden && !left.ordered().empty() && !joined.ordered().empty() &&
+          left.ordered().front().id == joined.ordered().front().id) {
+        continue;  // It stays below the same run, which has judged it already.
+      }
       UPWELL_LET(differs, DiffersFromRun(own, to));
       if (differs)
         edits.emplace_back(OwnSteps(Reference{group, moved.group_ids.at(group)}.Text(), dim));
@@ -414,7 +421,7 @@ Task<Result<std::set<std::uint64_t>>> FirstDatesWritten(Client& client,
 }  // namespace
 
 bool MayJoinWindow(const Transaction& transaction) {
-  if (transaction.share && std::ranges::any_of(transaction.writes, MayWriteFirstDates)) return true;
+  if (std::ranges::any_of(transaction.writes, MayWriteFirstDates)) return true;
   if (transaction.share && transaction.share->rank != 0) return false;
   return std::ranges::any_of(transaction.edits, [](const Edit& edit) {
     return PublishesTellingStep(edit) || IsRename(edit);

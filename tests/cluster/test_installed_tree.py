@@ -65,6 +65,29 @@ def test_the_cpp_client_serves_many_threads_at_once(cluster, api_stress):
     run(api_stress, cluster.address)
 
 
+def test_a_window_spares_a_group_whose_other_dates_were_written_asynchronously(cluster, prefix):
+    source = ROOT / "tests/cluster/async_dates.cpp"
+    program = compile_with_pkg_config("g++", source, "upwell", prefix, "-std=c++20")
+    top, units = cluster.connect().create_group("ensemble"), {"units": "hours since 2027-01-06"}
+
+    def series(name, steps):
+        top.create_array(f"{name}/time", steps, "int64", dims="time", attrs=units)
+        top.create_array(f"{name}/sst", (steps, 2), "float32", dims=("time", "x"))
+        return top[name]
+
+    for member in (series("m0", 0), series("m1", 0)):
+        member.append({"time": 6 * np.arange(4), "sst": np.ones((4, 2))})
+    top.retain(2)
+    normals = series("normals", 4)
+    run(program, "ensemble/normals/time", UPWELL_CLUSTER=cluster.address)
+    normals["sst"][:] = 1
+    for step in reversed(range(4)):
+        normals.publish(step)
+    dropped = normals["sst"].dropped
+    cluster.connect().delete("ensemble")
+    assert dropped == []
+
+
 def test_fortran_sees_the_transpose_of_what_python_sees(cluster, prefix):
     source = ROOT / "tests" / "cluster" / "fortran_checks.f90"
     program = compile_with_pkg_config("gfortran", source, "upwell-fortran", prefix)

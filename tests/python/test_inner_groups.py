@@ -294,3 +294,60 @@ def test_coordinates_alone_do_not_replace_a_cycle(store, name, lead):
     store[name].retain_cycles(1)
     upwell.to_upwell(forecast("2027-01-06").drop_vars("sst"), store.url(f"{name}/2027-01-06"))
     assert set(store[name]) == {"2027-01-05", "2027-01-06"}
+
+
+def normals_of_a_cycle():
+    months = np.datetime64("2000-01-01", "s") + DAYS.astype("m8[D]")
+    return xr.Dataset({"sst": (("time", "x"), CELLS)}, {"time": months})
+
+
+@pytest.mark.parametrize("static", ["mask", "normals", "coordinates"])
+@pytest.mark.parametrize("old", ["regions", "restarted"])
+def test_what_is_static_does_not_replace_a_cycle_with_no_published_step(store, name, old, static):
+    def forecast(day):
+        times = np.datetime64(day, "s") + np.arange(2).astype("m8[h]")
+        return xr.Dataset({"sst": (("time", "x"), CELLS[:2])}, {"time": times})
+
+    def store_static(day):
+        if static == "normals":
+            upwell.to_upwell(normals_of_a_cycle(), store.url(f"{name}/{day}/normals"))
+        else:
+            grid = xr.Dataset({"mask" if static == "mask" else "x": ("x", np.arange(4))})
+            upwell.to_upwell(grid, store.url(f"{name}/{day}"), mode="a")
+
+    first, second = "2027-01-05", "2027-01-06"
+    url = store.url(f"{name}/{first}")
+    if old == "regions":
+        upwell.to_upwell(forecast(first).chunk(), url, compute=False)
+        upwell.to_upwell(forecast(first), url, region="auto")
+    else:
+        upwell.to_upwell(forecast(first), url)
+    store_static(first)
+    store[name].retain_cycles(1)
+    if old == "restarted":
+        store[name][first].unpublish(0)
+    store_static(second)
+    assert set(store[name]) == {first, second}
+    store[name].retain_cycles(1)
+    assert set(store[name]) == {first, second}
+    upwell.to_upwell(forecast(second), store.url(f"{name}/{second}"), mode="w")
+    store[name].retain_cycles(1)
+    assert set(store[name]) == {second}
+
+
+def test_means_that_are_renamed_within_their_run_stay_with_it(store, name):
+    run = preallocated(store, name)
+    means = run.create_group("means")
+    means.create_array("time", MONTHS, "i8", dims="time", attrs=dict(run["time"].attrs))
+    means.create_array("sst", CELLS.shape, "f4", dims=("time", "x"))
+    for step in range(MONTHS):
+        if step == 2:
+            store.rename(f"{name}/means", f"{name}/averages")
+        with store.transaction() as change:
+            change.write(means["time"], step, step + 100)
+            for group in (run, means):
+                change.write(group["sst"], step, step)
+            change.publish(run, step)
+    assert means.latest() == MONTHS - 1
+    run.unpublish(1)
+    assert means.latest() == 0

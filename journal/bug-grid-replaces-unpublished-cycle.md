@@ -1,0 +1,15 @@
+# A grid alone deleted a cycle that had no published step
+
+**Found** by a tester, which was a model.
+
+**How it showed.** Under `retain_cycles(1)`, a cycle was whole but unpublished, as it was filled by regions or had called `unpublish(0)`. The next stored its land mask, and the
+first was deleted. A climatology did the same, and so did coordinates alone if `retain_cycles` was called again.
+
+**Cause.** A newer cycle was compared only with what the older had published. With nothing published, anything could replace it.
+
+**Fix.** `ReadDates` notes the variables of each series that has not begun. The newer cycle must have begun one of each, unless its dates are later than the older one's.
+Where no cycle publishes, it must hold one of each. An undated cycle that has published and never restarted is compared as before, or an unpublished climatology in each would keep them all.
+
+**Cost.** An unpublished cycle whose variables the later ones lack may have to be deleted by hand.
+
+**Test.** `test_what_is_static_does_not_replace_a_cycle_with_no_published_step` in `tests/python/test_inner_groups.py`.
