@@ -14,4 +14,8 @@ without a word. All languages share the planner that does this.
 **A fix that failed.** The first one accepted any step that had been dropped with all those before it, and did not store its cells. Another tester
 showed that a rerun with a finer time step then lost confirmed steps between kept ones.
 
+**A case that was missed.** A third tester found that `import --append` and `attach --append` still passed over such a step, since they allow
+repeated labels for NEMO's sake. That leave now counts only for a label that repeats already. Withdrawn zeros in a coordinate whose fill is zero count as no labels, so
+if all are zero and the first step was dropped, a rerun from that step is refused.
+
 **Test.** `tests/python/test_restart_after_drop.py`.

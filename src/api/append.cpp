@@ -220,13 +220,19 @@ class AppendPlanner {
 
   // A dropped step never holds cells again. One that a window has dropped is taken all the same,
   // since its cells would have expired, and so a restart keeps its indices. Nor is one passed over
-  // by an append of its own time, which would then be there twice.
+  // by an append of its own time, which would then be there twice, unless that label repeats
+  // already.
   std::int64_t PastDropped(std::int64_t start) const {
+    const auto is_own = [&](std::int64_t step) {
+      return KeepsLabel(step, start) &&
+             !(new_.repeat_labels &&
+               std::ranges::count(coordinate_->stored, LabelAt(coordinate_->stored, step)) > 1);
+    };
     for (std::int64_t tried = -1; std::exchange(tried, start) != start;) {
       for (const SeriesArray& array : arrays_) {
         for (const auto& [from, to] : array.dropped.runs()) {
           if (to > array.info->expired_steps && from < start + new_.count && to > start &&
-              (new_.repeat_labels || !KeepsLabel(std::max(from, start), start)))
+              !is_own(std::max(from, start)))
             start = std::max(to, next_);
         }
       }

@@ -62,7 +62,7 @@ Result<Calendar::Period> Calendar::Parse(const std::string& date) const {
   const auto field = [&](int i, int absent) {
     return match[i].matched ? std::stoi(match[i]) : absent;
   };
-  const int year = field(1, 0);
+  const int year = field(1, 0) + (field(1, 0) < 0 && !HasYearZero() ? 1 : 0);
   const int month = field(2, 1);
   const int day = field(3, 1);
   if (month < 1 || month > 12 || day < 1 || field(4, 0) > 23 || field(5, 0) > 59 ||
@@ -94,6 +94,7 @@ std::string Calendar::Format(Instant instant) const {
   while (month > 1 && DayNumber(year, month, 1) > number) --month;
   int day = 31;
   while (day > 1 && DayNumber(year, month, day) != number) --day;
+  if (year <= 0 && !HasYearZero()) --year;
   std::string text = fmt::format("{:04}-{:02}-{:02}", year, month, day);
   if (within_day < kSecond) return text;
   text += fmt::format("T{:02}:{:02}", within_day / kHour, within_day % kHour / kMinute);

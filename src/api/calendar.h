@@ -36,7 +36,9 @@ class Calendar {
   enum class Kind : std::uint8_t { kMixed, kGregorian, kJulian, k365Days, k366Days, k360Days };
 
   explicit Calendar(Kind kind) : kind_(kind) {}
-  // Month 13 is the next year's first.
+  // In CF's standard and Julian calendars, the year before 1 is written -1.
+  bool HasYearZero() const { return kind_ != Kind::kMixed && kind_ != Kind::kJulian; }
+  // Month 13 is the next year's first. Here the year before 1 is always 0.
   std::int64_t DayNumber(std::int64_t year, int month, int day) const;
 
   Kind kind_;

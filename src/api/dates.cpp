@@ -61,6 +61,10 @@ Result<TimeAxis> AxisOf(const ArraySpec& spec) {
   if (!WithCellType(coding.dtype, [](auto) {}) || coding.scale != 1 || coding.offset != 0) {
     return Status(Code::kInvalidArgument, "its cells are not plain times");
   }
+  if (calendar_name.empty() && spec.attributes.contains("calendar") &&
+      spec.attributes.at("calendar") != R"("")") {
+    return Status(Code::kInvalidArgument, "its calendar is not text");
+  }
   UPWELL_LET(calendar, Calendar::Named(calendar_name));
   UPWELL_LET(parsed, calendar.ParseUnits(units));
   return TimeAxis{calendar, parsed, coding};

@@ -4,6 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import cftime
 import numpy as np
 import pytest
 import xarray as xr
@@ -94,3 +95,28 @@ def test_a_step_that_any_variable_has_written_goes_from_all(store, name):
     run.create_array("mean", 10, "f4", dims="time")
     run.drop(time=DAY)
     assert run["mean"].dropped == run["sst"].dropped == [range(4)]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("origin", ["-4713-01-01 12:00", "-0001-03-01", "0001-01-01"])
+@pytest.mark.parametrize("calendar", ["standard", "julian", "proleptic_gregorian", "noleap"])
+def test_dates_count_from_before_the_year_one_as_cftime_does(store, name, origin, calendar):
+    coding = {"units": f"days since {origin}", "calendar": calendar}
+    first = cftime.date2num(cftime.datetime(2000, 1, 1, 12, calendar=calendar), **coding)
+    tide = xr.Dataset({"ssh": ("time", np.ones(500))})
+    tide.coords["time"] = "time", first + np.arange(500.0), coding
+    upwell.to_upwell(tide, store.url(name))
+    store[name].drop(time=slice(None, "2000-01-04"))
+    assert store[f"{name}/ssh"].dropped == [range(4)]
+
+
+@pytest.mark.parametrize("calendar", [b"noleap", np.bytes_("noleap"), ["noleap"]])
+def test_a_calendar_that_is_not_text_is_not_taken_for_the_standard_one(store, name, calendar):
+    run = store.create_group(name)
+    coding = {"units": "days since 1850-01-01", "calendar": calendar}
+    run.create_array("time", 99, "f8", dims="time", attrs=coding)[:] = 150 * 365 + np.arange(99)
+    run.create_array("ssh", 99, "f8", dims="time")[:] = 1
+    run.publish(98)
+    with pytest.raises(ValueError, match="calendar"):
+        run.drop(time=slice(None, "2000-01-04"))
+    assert run["ssh"].dropped == []

@@ -2,7 +2,9 @@
 
 import contextlib
 
+import numpy as np
 import pytest
+import xarray as xr
 from test_steps import add, hours_shown, new_run
 
 import upwell
@@ -68,3 +70,22 @@ def test_a_client_that_has_not_seen_the_drop_restarts_from_before_it(store, name
     run.drop(time=slice(0, 4))
     add(run, hour)
     assert (run.latest(), run["time"][3], run["sst"].dropped) == (3, hour, [range(4)])
+
+
+@pytest.mark.parametrize("labels", [HOURS, [0.0] * 6], ids=["times", "all zero"])
+def test_appended_files_repeat_no_dropped_time(store, name, tmp_path, labels):
+    def load(file, times, **options):
+        sst = xr.Dataset({"sst": ("time", np.ones(len(times)))}, {"time": times})
+        sst.to_netcdf(tmp_path / file)
+        return upwell.import_files([tmp_path / file], store, name, workers=1, **options)
+
+    run = load("all.nc", labels)
+    run.drop(time=slice(0, 2))
+    run.unpublish(0)
+    stored = 0
+    for step, label in enumerate(labels):
+        with contextlib.suppress(upwell.Dropped):
+            load(f"{step}.nc", [label], append=True, keep_order=labels != HOURS)
+            stored += 1
+    expected = (4, HOURS) if labels == HOURS else (6, [0] * 8)
+    assert (stored, run["time"][:].tolist()) == expected
