@@ -28,6 +28,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [A group's identity and its retention](group-rules.md)
 - [Which run a collective write belongs to](collective-runs.md)
 - [Ending a process safely](exit.md)
+- [Why the story of a hung relay fails with some other seeds](hung-relay-seeds.md)
 
 ## Reading before the reader asks
 

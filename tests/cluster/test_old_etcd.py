@@ -20,6 +20,17 @@ def go_back(cluster, copy, names):
         (copy / name).rename(cluster.dir / name)
 
 
+def assert_nothing_is_served(cluster):
+    words = [BINARY, "up", "--dir", cluster.dir]
+    with subprocess.Popen(words, stdout=subprocess.DEVNULL) as up:
+        try:
+            wait_until(lambda: up.poll() is not None or is_waiting(cluster))
+            with pytest.raises(upwell.Unavailable):
+                cluster.connect(timeout=3)["a"][0]
+        finally:
+            up.kill()
+
+
 @pytest.mark.parametrize("witness", ["one node", "an archive that is away"])
 def test_no_node_serves_an_old_copy_of_etcd(cluster, tmp_path, witness):
     cluster.connect().create_array("a", shape=(1,), dtype="int8")[:] = 1
@@ -34,11 +45,18 @@ def test_no_node_serves_an_old_copy_of_etcd(cluster, tmp_path, witness):
     else:
         go_back(cluster, tmp_path / "old", ["node-3"])
         (cluster.dir / "archive/cluster").rename(tmp_path / "unmounted")
-    words = [BINARY, "up", "--dir", cluster.dir]
-    with subprocess.Popen(words, stdout=subprocess.DEVNULL) as up:
-        try:
-            wait_until(lambda: up.poll() is not None or is_waiting(cluster))
-            with pytest.raises(upwell.Unavailable):
-                cluster.connect(timeout=3)["a"][0]
-        finally:
-            up.kill()
+    assert_nothing_is_served(cluster)
+
+
+def test_a_copy_that_was_written_over_a_nodes_files_is_no_original(cluster, tmp_path):
+    cluster.connect().create_array("a", shape=(1,), dtype="int8")[:] = 1
+    cluster.down()
+    subprocess.run(["cp", "-a", "--sparse=always", cluster.dir, tmp_path / "old"], check=True)
+    cluster.up()
+    cluster.connect()["a"][:] = 2
+    cluster.run("flush")
+    cluster.down()
+    go_back(cluster, tmp_path / "old", [*ETCD, "archive"])
+    for node in ("node-1", "node-2"):
+        subprocess.run(["cp", "-r", tmp_path / "old" / node, cluster.dir], check=True)
+    assert_nothing_is_served(cluster)

@@ -1,5 +1,7 @@
 #include "node/replica/log_bookmark.h"
 
+#include <absl/strings/numbers.h>
+
 #include "base/sabotage.h"
 #include "base/scope.h"
 #include "base/status.h"
@@ -18,6 +20,9 @@ constexpr std::int64_t kSyncedSlots = 2;
 constexpr std::int64_t kUnsyncedSlot = kSyncedSlots;
 // A fourth holds the file's own stamp, which a copy of it does not match.
 constexpr std::int64_t kStampSlot = kUnsyncedSlot + 1;
+// Each restart names an empty file after a batch that it has synced. An older copy that is written
+// over the directory keeps the stamp, but it leaves that file too.
+constexpr std::string_view kReachedPrefix = "log-reached-";
 // Unless a commit waits for it, the bookmark may lag by this much.
 constexpr Duration kGapBetweenSyncs = 100ms;
 constexpr Duration kGapBetweenWrites = 2ms;
@@ -35,6 +40,14 @@ struct StoredStamp {
   std::uint64_t checksum;
   std::uint64_t stamp;
 };
+
+// Zero for any other file.
+std::uint64_t BatchReached(const FileEntry& file) {
+  std::uint64_t batch = 0;
+  const bool named = file.name.starts_with(kReachedPrefix) &&
+                     absl::SimpleAtoi(file.name.substr(kReachedPrefix.size()), &batch);
+  return named ? batch : 0;
+}
 
 }  // namespace
 
@@ -89,6 +102,7 @@ Task<Status> LogBookmark::Load() {
     loaded_ = stored.place;
     if (slot != kUnsyncedSlot) next_slot_ = (slot + 1) % kSyncedSlots;
   }
+  for (const FileEntry& other : files) is_copy_ |= loaded_ && BatchReached(other) > loaded_->batch;
   co_return Status();
 }
 
@@ -132,6 +146,10 @@ Task<> LogBookmark::Run() {
   const auto stamp = [this]() -> Task<> {
     // A copy is as good as the original once it is up to date.
     while (synced_.saved_batch == 0 || !(co_await Stamp()).ok()) co_await synced_.tried.Wait();
+    if (!loaded_) co_return;  // The file is new, so no earlier run's stamp matches it.
+    const std::uint64_t earlier = IsOfThisLog() ? loaded_->batch : 0;
+    while (synced_.saved_batch <= earlier || !(co_await NameReached(synced_.saved_batch)).ok())
+      co_await synced_.tried.Wait();
   };
   syncing.Spawn(stamp());
   co_await Follow(written_);
@@ -274,6 +292,16 @@ Task<Status> LogBookmark::Stamp() {
   const Bytes bytes = Bytes::Copy(BytesOf(StoredStamp{0, entry->stamp}));
   Seal(Writable(bytes), 0);
   co_return co_await WriteJoined(runtime_, file_, kStampSlot * kSectorBytes, {bytes});
+}
+
+Task<Status> LogBookmark::NameReached(std::uint64_t batch) {
+  UPWELL_CO_TRY(co_await disk_.Open(fmt::format("{}{}", kReachedPrefix, batch)));
+  UPWELL_CO_LET(files, co_await disk_.List());
+  for (const FileEntry& file : files) {
+    if (const std::uint64_t reached = BatchReached(file); reached != 0 && reached != batch)
+      UPWELL_CO_TRY(co_await disk_.Remove(file.name));
+  }
+  co_return Status();
 }
 
 Task<Status> LogBookmark::Save(Place place) {

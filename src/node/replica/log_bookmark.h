@@ -85,6 +85,7 @@ class LogBookmark {
   Task<> Ask(MemberId member);
   void Hurry(std::uint64_t batch);
   Task<Status> Stamp();
+  Task<Status> NameReached(std::uint64_t batch);
   Task<> Follow(Track& track);
   Task<Status> Save(Place place);
   Task<Status> SaveUnsynced(Place place);
