@@ -11,7 +11,7 @@ with tickets, had no guard.
 write overlapping spans of them differently. A part carries one digest for each coordinate, so the number of labels does not matter.
 Writes from every language are noted, in `AddPartConditions`.
 
-**Cost.** Parts are refused too if they rewrite overlapping but unequal spans with the same labels, or other labels than those relied on.
+**Cost.** Parts are refused too if they rewrite [long overlapping spans](bug-agreeing-parts-are-refused.md) with the same labels, or other labels than those relied on.
 
 **Left.** Labels that are written for the first time are not compared with another part's values, as they are not with an earlier commit's.
 

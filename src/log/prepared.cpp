@@ -90,12 +90,27 @@ Status CheckAppendsAgree(const std::vector<pb::Edit>& edits) {
   return {};
 }
 
+// False also if some part has not listed its labels.
+bool ListsAgree(const std::vector<const pb::Edit::ExpectShape*>& tiles) {
+  std::map<std::int64_t, std::uint64_t> digests;
+  for (const pb::Edit::ExpectShape* tile : tiles) {
+    const int count = tile->label_indices_size();
+    if (count == 0 || count != tile->label_digests_size()) return false;
+    for (int i = 0; i < count; ++i) {
+      const std::uint64_t digest = tile->label_digests(i);
+      if (digests.try_emplace(tile->label_indices(i), digest).first->second != digest) return false;
+    }
+  }
+  return true;
+}
+
 // Each has compared its values' labels with those that were stored, or that it writes itself.
 Status CheckLabelsAgree(const std::vector<pb::Change>& parts, const pb::Change& change) {
   struct Uses {
     std::set<const pb::Change*> relying;
     std::set<const pb::Change*> relabelling;
     std::set<std::tuple<std::int64_t, std::int64_t, std::uint64_t>> written;
+    std::vector<const pb::Edit::ExpectShape*> tiles;
   };
   std::map<std::uint64_t, Uses> coordinates;
   const auto note = [&coordinates](const pb::Change& part) {
@@ -106,6 +121,7 @@ Status CheckLabelsAgree(const std::vector<pb::Change>& parts, const pb::Change& 
       if (expected.labels_start() < expected.labels_stop()) {
         coordinates[expected.array()].written.emplace(
             expected.labels_start(), expected.labels_stop(), expected.labels_digest());
+        coordinates[expected.array()].tiles.push_back(&expected);
       }
     }
   };
@@ -116,7 +132,8 @@ Status CheckLabelsAgree(const std::vector<pb::Change>& parts, const pb::Change& 
     const bool is_alone = uses.relying.size() == 1 && uses.relying == uses.relabelling;
     if (uses.relabelling.empty() ||
         ((uses.relying.empty() || is_alone) &&
-         std::ranges::adjacent_find(uses.written, overlap) == uses.written.end())) {
+         (std::ranges::adjacent_find(uses.written, overlap) == uses.written.end() ||
+          ListsAgree(uses.tiles)))) {
       continue;
     }
     return {Code::kInvalidArgument,
@@ -167,6 +184,14 @@ Status AddParts(std::vector<pb::Change> parts, pb::Change& change) {
     }
   }
   return {};
+}
+
+void ForgetListedLabels(pb::Change& change) {
+  for (pb::Edit& edit : *change.mutable_edits()) {
+    if (!edit.has_expect_shape()) continue;
+    edit.mutable_expect_shape()->clear_label_indices();
+    edit.mutable_expect_shape()->clear_label_digests();
+  }
 }
 
 void PackPrepared(pb::Change& change) {

@@ -14,6 +14,9 @@ namespace upwell {
 // Refuses appends that would put different cells in one step.
 Status AddParts(std::vector<pb::Change> parts, pb::Change& change);
 
+// For a change that has all of its parts. Their lists of labels would only take room in the log.
+void ForgetListedLabels(pb::Change& change);
+
 // Turns a request's `prepared` into the form that is logged. A step of 3,000 ranks and 30 variables
 // takes megabytes to describe, but says nearly the same thing over and over.
 void PackPrepared(pb::Change& change);

@@ -166,24 +166,38 @@ def test_a_restart_outdates_only_the_tickets_of_its_own_steps(store, name):
     assert run["sst"][4:6, 0].tolist() == [-1, 5]
 
 
-ONE_SPAN = pytest.mark.xfail(reason="a part notes one span of its labels")
+OVERLAPS = {"halos": np.s_[:5, 3:], "interleaved": np.s_[::2, 1::2], "uneven": np.s_[::3, 2:7]}
 
 
-@pytest.mark.parametrize(
-    "tiles",
-    [
-        np.s_[:4, 4:],
-        *(pytest.param(tiles, marks=ONE_SPAN) for tiles in (np.s_[:5, 3:], np.s_[::2, 1::2])),
-    ],
-    ids=["apart", "halos", "interleaved"],
-)
-def test_parts_that_agree_may_rewrite_labels(store, name, tiles):
-    x = store.create_array(f"{name}/x", 8, "f8", dims="x")
-    x[:] = np.arange(8)
-    labels, tickets = np.arange(8) + 0.5, []
-    for tile in tiles:
-        with store.prepare() as part:
-            part.write(x, tile, labels[tile])
-        tickets.append(part.ticket)
-    store.commit(tickets)
-    assert (x[:] == labels).all()
+@HOW
+@pytest.mark.parametrize("tiles", OVERLAPS)
+@pytest.mark.parametrize("changed", [np.s_[:], np.s_[:1]], ids=["all", "one"])
+def test_parts_that_agree_may_rewrite_labels(store, name, how, tiles, changed):
+    run, old = grid(store, name, 8)
+    new, wanted = old.copy(), old.copy()
+    new[changed] += 1
+    commit_parts(store, name, how, *([(run["x"], at, new[at])] for at in OVERLAPS[tiles]))
+    for at in OVERLAPS[tiles]:
+        wanted[at] = new[at]
+    assert (run["x"][:] == wanted).all()
+
+
+@HOW
+@pytest.mark.parametrize("tiles", ["halos", "uneven"])
+@pytest.mark.parametrize("first_too", [False, True])
+def test_tiles_that_differ_in_one_label_are_refused(store, name, how, tiles, first_too):
+    run, old = grid(store, name, 8)
+    ours, theirs = old + first_too, old + first_too
+    theirs[3] += 1
+    first, second = OVERLAPS[tiles]
+    parts = [(run["x"], first, ours[first])], [(run["x"], second, theirs[second])]
+    with pytest.raises(ValueError, match="labels"):
+        commit_parts(store, name, how, *parts)
+    assert (run["x"][:] == old).all()
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a part lists at most 1,024 labels")
+def test_long_tiles_that_agree_may_rewrite_labels(store, name):
+    run, old = grid(store, name, 4000)
+    parts = ([(run["x"], at, old[at] + 1)] for at in np.s_[:2001, 1999:])
+    commit_parts(store, name, "tickets", *parts)

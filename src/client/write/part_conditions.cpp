@@ -10,6 +10,8 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kConditionsMadeAtOnce = 32;
+// Thousands of ranks may each send that many to the committer.
+constexpr std::int64_t kMaxListedLabels = 1024;
 
 bool IsNamedAfterFirstDim(const ArraySpec& spec) {
   return !spec.scalar && spec.name.ends_with("/" + spec.dims[0]);
@@ -23,6 +25,30 @@ void NoteLabels(std::span<const BoxWrite* const> writes, pb::Edit::ExpectShape& 
     out.set_labels_stop(std::max(out.labels_stop(), write->box[0].stop));
     out.set_labels_digest(Checksum(fmt::format("{} {} {}", out.labels_digest(),
                                                ToString(write->box), Checksum(write->cells))));
+  }
+}
+
+// Lets tiles that overlap be compared. Parts that write the whole coordinate have equal spans.
+void ListLabels(std::span<const BoxWrite* const> writes, const ArrayInfo& coordinate,
+                pb::Edit::ExpectShape& out) {
+  std::int64_t count = 0;
+  for (const BoxWrite* write : writes) {
+    if (write->box.rank() != 1 || write->box[0].count() == coordinate.spec.shape[0]) return;
+    count += write->box[0].count();
+    if (count > kMaxListedLabels) return;
+    if (std::ssize(write->cells) != write->box[0].count() * coordinate.cell_bytes) return;
+  }
+  std::map<std::int64_t, std::uint64_t> digests;  // A later write wins.
+  for (const BoxWrite* write : writes) {
+    const Range& range = write->box[0];
+    for (std::int64_t i = 0; i < range.count(); ++i) {
+      digests[range.start + i * range.step] =
+          Checksum(write->cells.subspan(i * coordinate.cell_bytes, coordinate.cell_bytes));
+    }
+  }
+  for (const auto& [index, digest] : digests) {
+    out.add_label_indices(index);
+    out.add_label_digests(digest);
   }
 }
 
@@ -69,8 +95,10 @@ Task<Status> AddPartConditions(Client& client, const Transaction& transaction, b
             stop = std::max(stop, write->box[facts->entry.layout->order_dim].stop);
           out.set_steps_stop(stop);
         }
-        if (IsNamedAfterFirstDim(facts->entry.spec) && !uses.writes.empty())
+        if (IsNamedAfterFirstDim(facts->entry.spec) && !uses.writes.empty()) {
           NoteLabels(uses.writes, out);
+          ListLabels(uses.writes, facts->info, out);
+        }
         co_return Status();
       });
 }

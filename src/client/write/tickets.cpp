@@ -142,6 +142,7 @@ Status AddTickets(Client& client, std::span<const std::string> tickets, pb::Chan
     if (!Sabotaged("commit-first-ticket-only") || index == 0) parts.push_back(std::move(part));
   }
   UPWELL_TRY(AddParts(std::move(parts), change));
+  ForgetListedLabels(change);
   if (change.ByteSizeLong() <= kMaxTicketBytes) return {};
   return Error(Code::kLimitExceeded, "the tickets of one commit may take {} MiB; split it",
                kMaxTicketBytes / kMiB);

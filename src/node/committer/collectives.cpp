@@ -88,6 +88,7 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
       }
       const Status added = gathering->disputed ? Status() : AddParts(std::move(parts), whole);
       if (added.ok()) {
+        ForgetListedLabels(whole);
         gathering->answer.Set(co_await decide(std::move(whole)));
       } else {
         gathering->answer.Set(TurnedAway(added));
