@@ -232,6 +232,16 @@ def test_a_neighbour_with_other_dates_does_not_hold_up_an_ensemble(store, name):
     assert store[name].latest() == MONTHS
 
 
+def test_an_ensemble_waits_for_a_lagged_control_run_that_has_other_dates(store, name):
+    for number in range(2):
+        new_run(store, f"{name}/m{number}", range(MONTHS + 1))
+    control = new_run(store, f"{name}/control", ())
+    control["time"].attrs["units"] = "hours since 2027-01-05 18:00"
+    for hour in range(MONTHS):
+        add(control, hour)
+    assert store[name].latest() == MONTHS - 1
+
+
 @pytest.mark.parametrize("publisher", ["arrays", "groups", "run"])
 def test_means_with_other_dates_that_are_written_with_their_run_are_published(
     store, name, publisher

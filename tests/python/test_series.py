@@ -263,3 +263,10 @@ def test_times_that_count_months_or_years_are_appended(load, url, how, unit, cal
         else:
             upwell.to_upwell(xr.load_dataset(path), url, append_dim="time")
     assert_equal(xr.load_dataset(url), joined(files))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only nanoseconds hold them exactly")
+def test_float32_days_are_joined_in_units_that_other_tools_know(load, tmp_path):
+    hours = np.float32(np.arange(24) / 24)
+    files = [write(tmp_path / f"{n}.nc", hours, f"days since 2027-01-0{n}") for n in (1, 2)]
+    assert load(files)["time"].attrs["units"].split()[0] in ("days", "hours", "seconds")
