@@ -20,4 +20,4 @@ hits only `shards/` on one node is not noticed.
 **Cost.** While only large uploads fail on some node, it and three witnesses each upload that much about once a second. If only large uploads
 hang, nothing moves until one of them has timed out, which on a mount may be never.
 
-**Tests.** `NodeWhoseUploadsFail.*` and `ArchiveOfAllNodes.ThatRefusesLargeUploadsMovesNothing`.
+**Tests.** `NodeWhoseUploadsFail.*`, `TrialOfTheArchive.LeavesNoProbePastTheNextRecoveryPoint` and `ArchiveOfAllNodes.ThatRefusesLargeUploadsMovesNothing`.

@@ -37,11 +37,16 @@ It costs up to one read of the archive for each eviction, which `eviction_check_
 the archive. With a full cache of 1 GiB and an archive of 4 MiB/s, a burst of 400 MiB that takes 4.4 s failed after 30 s, in one run.
 A time limit on that check would leave most of a large cache unchecked.
 
-**What is left.** So the journal takes its room without a check. Writes must collect on the disks while the archive is slow or away, and only
-the archive can tell which copies are the last. The journal may also take the room of known last copies that do not fit in the cache's least share of the
-disk. A second node's spare copies are not checked either.
+**Known last copies.** A cache that shrank for the journal dropped those that it could not move, for lack of room or on a failed write. In the
+simulator, 12 of 24 were never archived again. The cache now takes back as much room as they need, and writers wait for the rest. If they take more than an
+eighth of the disk, writes may fail sooner while the archive is full or away. A second node's spare copies are now checked like all others.
 
-A check before a load evicts a block was begun all the same, and not finished. It would narrow the loss, but still let the journal take the cache's room unchecked.
+The checks caused [two bugs of their own](bug-eviction-checks-hold-others-up.md).
 
-**Tests.** `LastCopy.*` in `tests/scenarios/last_copy_test.cpp`, `DiskCache.KeepsALastCopyForAsLongAsItIsOne`, and
+**What is left.** The journal takes the room of all other blocks without a check. Writes must collect on the disks while the archive is slow or away, and only
+the archive can tell which copies are the last. The one whole cure is a cache that never borrows the journal's room, and so has an eighth of the disk. That was not built.
+From reading, two narrower ways remain. A block is dropped when a read of it from the disk fails. And a newer image replaces an unchecked older one before it is archived itself.
+
+**Tests.** `LastCopy.*` in `tests/scenarios/last_copy_test.cpp`, `LastCopies.KeepTheirRoomWhileWritesFillTheDisk`, `DiskCache.KeepsALastCopyForAsLongAsItIsOne`,
+`DiskCache.ShrinksNoFurtherThanItsLastCopiesAllow`, `DiskCache.ChecksASpareBlockBeforeItGoes`, and
 `tests/cluster/test_last_copy.py`. There, `test_a_full_cache_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met` shows what is left, and fails in some runs.

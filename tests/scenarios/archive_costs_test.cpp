@@ -23,14 +23,15 @@ class BulkLoad : public testing::TestWithParam<std::int64_t> {
  protected:
   static constexpr std::int64_t kRate = kMiB;
 
-  static NodeOptions Options() {
+  static NodeOptions Options(std::optional<int> shards) {
     NodeOptions options = Scenario::Nodes(3);
+    if (shards) options.shards = *shards;
     options.memory_bytes = 64 * kMiB;
     options.disk_bytes = 128 * kMiB;
     return options;
   }
 
-  BulkLoad() {
+  explicit BulkLoad(std::optional<int> shards = {}) : scenario_(Options(shards)) {
     const ArraySpec spec{.name = "bulk",
                          .shape = {100'000, step_bytes_},
                          .dtype = "uint8",
@@ -50,7 +51,7 @@ class BulkLoad : public testing::TestWithParam<std::int64_t> {
     return world_.now() - began;
   }
 
-  Scenario scenario_{Options()};
+  Scenario scenario_;
   World& world_ = scenario_.world;
   Client& client_ = scenario_.testbed.client;
   const std::int64_t step_bytes_ = GetParam();
@@ -191,6 +192,24 @@ TEST_P(BulkLoad, ThatOverwritesARingSlowsWithoutStopping) {
   for (std::int64_t step = 0; step < 5 * ring && !HasFailure(); ++step)
     EXPECT_LT(Write(step % ring), 15s);
 }
+
+class BulkLoadOfOneShard : public BulkLoad {
+ protected:
+  BulkLoadOfOneShard() : BulkLoad(/*shards=*/1) {}
+};
+
+TEST_P(BulkLoadOfOneShard, ThatOverwritesARingAndDropsStepsSlowsWithoutStopping) {
+  const std::int64_t ring = 66 * kMiB / step_bytes_;
+  for (std::int64_t count = 0; count < 5 * ring && !HasFailure(); ++count) {
+    const std::int64_t first = count / 10;
+    if (first > 0 && count % 10 == 0) {
+      ASSERT_TRUE(world_.Run(Commit(client_, {.edits = {edit::Drop{id_, 0, first}}})).ok());
+    }
+    EXPECT_LT(Write(first + count % ring), 20s);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(SmallWrites, BulkLoadOfOneShard, testing::Values(384 * kKiB));
 
 // Each chunk is a commit of its own, as from the ranks of a model, in an archive with no cap.
 class DistantArchive : public testing::Test {

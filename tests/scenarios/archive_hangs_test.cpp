@@ -383,6 +383,35 @@ TEST(RefusedDeletes, DoNotSlowFlushes) {
   }
 }
 
+// Only a trial's probe has bytes. Its delete is refused, and no shard is written back afterwards.
+TEST(TrialOfTheArchive, LeavesNoProbePastTheNextRecoveryPoint) {
+  ColdCluster cold(3);
+  const auto probes = [&] {
+    return std::ranges::count_if(cold.archive.objects, [](const auto& object) {
+      return object.first.find(kProbeMark) != std::string::npos && !object.second.empty();
+    });
+  };
+  cold.world.RunFor(2min);
+  cold.archive.keeps_probes = true;
+  cold.archive.undeletable = "";
+  cold.archive.unwritable = "cluster/";  // So write-back fails, and the nodes try their access.
+  ASSERT_TRUE(cold.Await(cold.Write(cold.user, cold.one_chunk)).ok());
+  ASSERT_FALSE(cold.FlushesWithin(10s));
+  ASSERT_GT(probes(), 0);
+  cold.archive.unwritable.reset();
+  ASSERT_TRUE(cold.FlushesWithin(1min));
+  cold.world.RunFor(2min);
+
+  cold.archive.undeletable.reset();
+  for (int i = 0; i < 10; ++i) {  // A listing removes only so many.
+    const ArraySpec spec{.name = fmt::format("empty-{}", i), .shape = {1}, .dtype = "uint8"};
+    ASSERT_TRUE(
+        cold.world.Run(Commit(cold.testbed.client, {.edits = {edit::CreateArray{spec}}})).ok());
+    ASSERT_TRUE(cold.FlushesWithin(1min));
+  }
+  EXPECT_EQ(probes(), 0);
+}
+
 TEST(TrialOfTheArchive, LeavesNoProbeInAShardThatHasNeverHeldCells) {
   NodeOptions options = Scenario::Nodes(3);
   options.shards = 64;

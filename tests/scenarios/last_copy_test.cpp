@@ -3,6 +3,8 @@
 
 #include "client/catalog/admin.h"
 #include "client/catalog/losses.h"
+#include "client/cluster/metadata.h"
+#include "client/write/write.h"
 #include "node/archive/recovery_points.h"
 #include "scenarios/scenario.h"
 #include "tiers/archive/archive_index.h"
@@ -197,6 +199,61 @@ TEST_F(LastCopy, AWriteBackThatKeepsFailingLeavesNoMoreAndMoreBehind) {
   archive_.unwritable.reset();
   Flush();
   ExpectWholeInTheArchive();
+}
+
+// The last copies take more than the journal leaves to a cache.
+TEST(LastCopies, KeepTheirRoomWhileWritesFillTheDisk) {
+  constexpr std::int64_t kRow = 256 * kKiB;
+  constexpr std::int64_t kDamagedRows = 24;
+  NodeOptions options = Scenario::Nodes(2);
+  options.shards = 1;
+  options.memory_bytes = 64 * kMiB;
+  options.disk_bytes = 16 * kMiB;
+  options.scrub_period = 20s;
+  options.scrub_rate_bytes_per_s = 0;
+  Scenario scenario(options);
+  scenario.cluster.on_durable = {};
+  scenario.testbed.witness.data_may_seem_lost = true;
+  World& world = scenario.world;
+  Client& client = scenario.testbed.client;
+  SimArchive& archive = scenario.cluster.archive;
+  const ArraySpec spec{
+      .name = "bulk", .shape = {100, kRow}, .dtype = "uint8", .chunks = {1, kRow}, .codec = "none"};
+  ASSERT_TRUE(world.Run(Commit(client, {.edits = {edit::CreateArray{spec}}})).ok());
+  const std::uint64_t id = Raw((*world.Run(OpenArray(client, "bulk")))->array_id());
+  std::string cells(kRow, 0);
+  for (char& cell : cells) cell = static_cast<char>('0' + world.dice().Below(40));
+  std::int64_t row = 0;
+  const auto write = [&] {
+    const BoxWrite box{id, {{row, row + 1}, {0, kRow}}, std::as_bytes(std::span(cells))};
+    ++row;
+    return world.Run(Commit(client, {.writes = {box}})).status();
+  };
+  while (row < kDamagedRows) ASSERT_TRUE(write().ok());
+  world.Run(scenario.testbed.Flush());
+  world.RunFor(10s);
+  archive.full = true;
+  for (auto& [name, object] : archive.objects) {
+    for (std::size_t at = 0; (at = object.find(cells.substr(0, 32), at)) != std::string::npos;)
+      object[at] ^= 1;
+  }
+  world.RunFor(2min);
+  ASSERT_TRUE(world.Run(Evict(client, false)).ok());
+
+  Status status;
+  while (status.ok()) status = write();
+  EXPECT_EQ(status.code(), Code::kUnavailable);
+  for (const Machine& machine : scenario.cluster.machines)
+    EXPECT_LE(machine.disk.used_bytes(), options.disk_bytes);
+  archive.full = false;
+  world.Run(scenario.testbed.Flush());
+  world.RunFor(1min);
+  EXPECT_EQ(write().message(), "");
+  std::int64_t repaired = 0;
+  const ClusterStatus after = *world.Run(GetStatus(client));
+  for (const NodeStatus& node : after.nodes) repaired += node.counters.at("repaired_images");
+  EXPECT_EQ(repaired, kDamagedRows);
+  EXPECT_EQ(world.Run(FindLosses(client, LossAction::kList))->size(), 0U);
 }
 
 class LastPiece : public LastCopy {

@@ -42,16 +42,17 @@ Task<> DiskShare::Measure() {
   journal_.SetCapacity(JournalPart(disk_bytes_));
 }
 
-Task<> DiskShare::MakeRoom(std::int64_t bytes) {
+Task<bool> DiskShare::MakeRoom(std::int64_t bytes) {
   admitted_bytes_ += bytes;
   const absl::Cleanup handed_over = [&] { admitted_bytes_ -= bytes; };
   if ((unmeasured_bytes_ -= bytes) < 0) co_await Measure();
-  if (CacheCapacity(0) >= cache_capacity_bytes_) co_return;
+  if (CacheCapacity(0) >= cache_capacity_bytes_) co_return true;
   const auto turn = co_await resizing_.Acquire();
   const std::int64_t capacity = CacheCapacity(step_bytes() / 2);
-  if (capacity >= cache_capacity_bytes_) co_return;
+  if (capacity >= cache_capacity_bytes_) co_return true;
   co_await cache_.SetCapacity(capacity);
-  cache_capacity_bytes_ = capacity;
+  cache_capacity_bytes_ = cache_.capacity_bytes();
+  co_return cache_capacity_bytes_ <= std::max(capacity, CacheCapacity(0));
 }
 
 Task<> DiskShare::Adjust() {
@@ -64,7 +65,7 @@ Task<> DiskShare::Adjust() {
   if (capacity == cache_capacity_bytes_) co_return;
   cache_capacity_bytes_ = std::max(cache_capacity_bytes_, capacity);
   co_await cache_.SetCapacity(capacity);
-  cache_capacity_bytes_ = capacity;
+  cache_capacity_bytes_ = cache_.capacity_bytes();
 }
 
 std::int64_t DiskShare::step_bytes() const {

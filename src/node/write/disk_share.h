@@ -33,7 +33,8 @@ class DiskShare {
   // Looks at the file system's free room. The two calls below do so themselves.
   Task<> Measure();
   // Shrinks the cache if it must. Hand the bytes to the journal before the next suspension.
-  Task<> MakeRoom(std::int64_t bytes);
+  // Gives false if the cache needs the room for last copies.
+  Task<bool> MakeRoom(std::int64_t bytes);
   // Grows the cache, or shrinks it ahead of need, so that a writer seldom waits for that.
   Task<> Adjust();
 

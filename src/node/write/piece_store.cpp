@@ -315,14 +315,14 @@ Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes, std::int64_t 
                  leave_bytes >
              capacity_bytes() ||
          committed_pieces_ > max_committed_pieces_ ||
-         std::ssize(held_) - committed_pieces_ > options_.limits.intents) {
+         std::ssize(held_) - committed_pieces_ > options_.limits.intents ||
+         !co_await share_.MakeRoom(bytes)) {
     last_full_ = Now();
     if (log_.machine().Decided(id)) co_return NoRoom();
     if (Now() >= deadline)
       co_return WithheldBytes() > 0 ? Status(Code::kTimedOut, NoRoom().message()) : NoRoom();
     co_await Sleep(kRoomPoll);
   }
-  co_await share_.MakeRoom(bytes);
   co_return Status();
 }
 
@@ -446,7 +446,7 @@ Task<> PieceStore::MoveStragglers() {
 }
 
 Task<Status> PieceStore::Move(std::vector<Piece> pieces, std::int64_t bytes) {
-  co_await share_.MakeRoom(bytes);
+  if (!co_await share_.MakeRoom(bytes)) co_return NoRoom();
   UPWELL_CO_LET(slots, co_await journal_.Append(pieces));
   for (std::size_t i = 0; i < pieces.size(); ++i) {
     const auto piece = held_.find(pieces[i].key);

@@ -42,6 +42,8 @@ Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardRoot root,
         0;  // Dropped chunks that it begins to need a base for, less those that it ends.
   };
   absl::btree_map<Version, Chunks> commits;
+  // Each piece of a dropped chunk that builds on earlier cells, after the version of those. That is
+  // zero if only the archive can have them.
   std::vector<std::tuple<ChunkKey, Version, Version>> dropped;
   const auto add = [&](const ChunkKey& chunk, std::span<const DirtyPiece> all) {
     const auto after = std::ranges::upper_bound(all, last_view.version, {}, &DirtyPiece::version);
@@ -52,17 +54,24 @@ Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardRoot root,
       commits[first].begun_bytes += all.front().array().layout->chunk_bytes();
       commits[last].ended_bytes += all.front().array().layout->chunk_bytes();
     } else if (!Sabotaged("slice-dropped-chunk")) {
-      dropped.emplace_back(chunk, first, last);
+      Version before{};
+      for (const DirtyPiece& piece : std::span(all.begin(), after)) {
+        if (!piece.Covers(chunk)) dropped.emplace_back(chunk, before, piece.version());
+        before = piece.version();
+      }
     }
   };
   UPWELL_CO_TRY(co_await dirty_.ForEachIn(root.shard, add));
   const Version oldest = commits.empty() ? Version{} : commits.begin()->first;
   // The new root lacks a dropped chunk, so a load under way would lay later pieces over fill.
-  for (const auto& [chunk, first, last] : dropped) {
-    const auto images = co_await tiers_.index().Find(root, chunk);
-    ++commits[images.ok() && images->empty() ? first : Version{}].open_dropped;
-    --commits[last].open_dropped;
-    co_await Yield();
+  for (const auto& [chunk, before, version] : dropped) {
+    if (before == Version{}) {
+      const auto images = co_await tiers_.index().Find(root, chunk);
+      co_await Yield();
+      if (images.ok() && images->empty()) continue;
+    }
+    ++commits[before].open_dropped;
+    --commits[version].open_dropped;
   }
   Chunks sum;
   Slice early;
@@ -156,7 +165,7 @@ Task<Status> ImagePacker::AddBatch(ShardUpdate& update, std::span<const Job> job
 }
 
 Task<> ImagePacker::KeepOnDisk(Job job, Bytes block, Turn /*turn*/) {
-  co_await tiers_.disk().Put(job.chunk, job.version, std::move(block));
+  co_await tiers_.disk().Offer(job.chunk, job.version, std::move(block));
 }
 
 // A base shares the archive with readers like any load. A source is never waited for.

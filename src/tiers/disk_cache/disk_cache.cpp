@@ -36,8 +36,16 @@ constexpr std::size_t kVisitsPerDrop = 32;
 
 // A victim's check takes a request, and memory for the block.
 constexpr std::int64_t kChecksInFlight = 128;
+// This share is checked beyond the need, or blocks that come in turn would each wait for the
+// archive. It is less than what spare blocks leave free.
+constexpr std::int64_t kCheckedAheadDivisor = 2 * kSpareSlackDivisor;
 constexpr Duration kLongestCheck = 30s;
 constexpr Duration kPauseAfterVainCheck = 1s;
+// An offered block waits only this long. A check that takes longer shows a busy archive, which
+// offers then leave alone for several times as long. They begin with few checks at once.
+constexpr Duration kSlowCheck = 2s;
+constexpr int kRestsPerSlowCheck = 8;
+constexpr std::int64_t kLeastOfferWindowBytes = 256 * kKiB;
 
 constexpr Duration kReopenInterval = 1s;
 constexpr Duration kSaveInterval = 2s;
@@ -61,6 +69,7 @@ struct DiskCache::State {
   State(Runtime& runtime, Disk& disk, std::int64_t capacity_bytes, Hooks given, Counters& counters)
       : hooks(std::move(given)),
         files(runtime, disk),
+        capacity(capacity_bytes),
         limits(CacheFiles::LimitsFor(capacity_bytes)),
         evictions(counters["disk_cache_evictions"]),
         written_bytes(counters["disk_cache_written_bytes"]),
@@ -96,12 +105,16 @@ struct DiskCache::State {
   void Publish(const ChunkKey& chunk, CachedBlock block);
   bool Drop(ChunkKey chunk);
   Task<> CheckAndEvict(ChunkKey chunk, Entry entry);
-  std::optional<Extents> MakeRoom(std::int64_t size_bytes, bool with_checks);
+  // It starts checks while fewer than `window_bytes` are under way. Without that it needs none.
+  std::optional<Extents> MakeRoom(std::int64_t size_bytes,
+                                  std::optional<std::int64_t> window_bytes);
   Task<std::optional<CachedBlock>> Write(Version version, Bytes block, Extents extents);
-  Task<bool> Put(ChunkKey chunk, Version version, Bytes block);
+  Task<bool> Put(ChunkKey chunk, Version version, Bytes block, bool is_offer);
   Task<bool> Store(ChunkKey chunk, Version version, Bytes block, Extents extents,
                    Semaphore::Permit permit);
   Task<Status> Move(ChunkKey chunk);
+  Task<std::vector<ChunkKey>> Vacate();
+  bool SetLimits(std::int64_t bytes, std::span<const ChunkKey> outside);
   Task<bool> Resize(std::int64_t capacity_bytes);
   Task<> KeepFiles();
 
@@ -109,6 +122,7 @@ struct DiskCache::State {
   std::function<bool(const ChunkKey&)> is_last_copy = [](const ChunkKey&) { return false; };
   Check check;
   CacheFiles files;
+  std::int64_t capacity;
   CacheFiles::Limits limits;
   const std::int64_t full_bytes = limits.blocks_bytes;  // Before the journal takes any.
   std::int64_t& evictions;
@@ -127,6 +141,8 @@ struct DiskCache::State {
   std::int64_t checked_bytes = 0;
   std::int64_t wanted_bytes = 0;
   MonotonicTime next_check = MonotonicTime::min();
+  MonotonicTime next_offer_check = MonotonicTime::min();
+  std::int64_t offer_window_bytes = kLeastOfferWindowBytes;
   Signal check_ended;
   Semaphore waiting{kChecksInFlight};
   Semaphore writing{kMaxWritingBytes};
@@ -197,7 +213,13 @@ bool DiskCache::State::Drop(ChunkKey chunk) {
 
 // One that stays is handed back to the hooks by `KeepFiles`.
 Task<> DiskCache::State::CheckAndEvict(ChunkKey chunk, Entry entry) {
-  const auto last = co_await Within(Now() + kLongestCheck, check.has_last_copy(chunk));
+  const MonotonicTime began = Now();
+  const auto last = co_await Within(began + kLongestCheck, check.has_last_copy(chunk));
+  offer_window_bytes = std::min(offer_window_bytes + entry.block.size_bytes, kMaxWritingBytes);
+  if (const Duration took = Now() - began; took > kSlowCheck) {
+    offer_window_bytes = kLeastOfferWindowBytes;
+    next_offer_check = Now() + kRestsPerSlowCheck * took;
+  }
   if (!last || !last->ok() || **last) {
     next_check = Now() + kPauseAfterVainCheck;
   } else if (Has(chunk, entry.serial) && !is_last_copy(chunk) && Drop(chunk)) {
@@ -208,28 +230,30 @@ Task<> DiskCache::State::CheckAndEvict(ChunkKey chunk, Entry entry) {
   check_ended.NotifyAll();
 }
 
-std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes, bool with_checks) {
+std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes,
+                                                  std::optional<std::int64_t> window_bytes) {
+  const bool with_checks = window_bytes.has_value();
   if (size_bytes > space.limit_bytes()) return std::nullopt;
   const std::int64_t most_free = size_bytes + (space.limit_bytes() / kMaxSlackDivisor);
+  const std::int64_t most_checked_bytes = std::min(
+      wanted_bytes + (space.limit_bytes() / kCheckedAheadDivisor), window_bytes.value_or(0));
   while (true) {
     if (HasFreeRow()) {
       const std::size_t max_extents =
           space.free_bytes() < most_free ? kFewExtents + (size_bytes / kLongExtentBytes) : SIZE_MAX;
       if (auto extents = space.Allocate(size_bytes, max_extents)) return extents;
     }
-    if (with_checks && spares.empty() &&
-        (checks == kChecksInFlight || checked_bytes >= std::min(wanted_bytes, kMaxWritingBytes))) {
+    if (with_checks && (checks == kChecksInFlight || checked_bytes >= most_checked_bytes))
       return std::nullopt;
-    }
     const std::optional<ChunkKey> victim = spares.empty() ? hooks.victim() : *spares.begin();
     if (victim && Find(*victim) != nullptr && is_last_copy(*victim)) {
       spares.erase(*victim);
       if (withheld.insert(*victim).second) hooks.dropped(*victim);
       continue;
     }
-    if (with_checks && spares.empty() && victim && Find(*victim) != nullptr && check.needs &&
-        check.needs(*victim)) {
+    if (with_checks && victim && Find(*victim) != nullptr && check.needs && check.needs(*victim)) {
       if (Now() < next_check) return std::nullopt;
+      spares.erase(*victim);
       ++checks;
       checked_bytes += CeilToSector(Find(*victim)->block.size_bytes);
       if (withheld.insert(*victim).second) hooks.dropped(*victim);
@@ -256,7 +280,8 @@ Task<std::optional<CachedBlock>> DiskCache::State::Write(Version version, Bytes 
 }
 
 // It waits for checks without a permit of `writing`, so that a shrink never waits for the archive.
-Task<bool> DiskCache::State::Put(ChunkKey chunk, Version version, Bytes block) {
+Task<bool> DiskCache::State::Put(ChunkKey chunk, Version version, Bytes block, bool is_offer) {
+  std::optional<MonotonicTime> deadline;
   const std::int64_t size_bytes = CeilToSector(SizeOf(block));
   wanted_bytes += size_bytes;
   absl::Cleanup satisfied = [&] { wanted_bytes -= size_bytes; };
@@ -267,18 +292,23 @@ Task<bool> DiskCache::State::Put(ChunkKey chunk, Version version, Bytes block) {
       if (old->block.version >= version) co_return old->block.version == version;
       Drop(chunk);
     }
-    if (std::optional<Extents> extents = MakeRoom(size_bytes, /*with_checks=*/true)) {
+    const bool rests = is_offer && Now() < next_offer_check;
+    const std::int64_t window_bytes = is_offer ? offer_window_bytes : kMaxWritingBytes;
+    if (std::optional<Extents> extents = MakeRoom(size_bytes, rests ? 0 : window_bytes)) {
       std::move(satisfied).Invoke();
       turn.reset();
       co_return co_await RunToEnd(
           Store(chunk, version, std::move(block), *std::move(extents), std::move(permit)));
     }
-    if (checks == 0 || size_bytes > space.limit_bytes() || Now() < next_check) co_return false;
+    if (checks == 0 || rests || size_bytes > space.limit_bytes() || Now() < next_check)
+      co_return false;
     permit = {};
+    if (!deadline) deadline = Now() + (is_offer ? kSlowCheck : 2 * kLongestCheck);
+    if (Now() >= *deadline) co_return false;
     if (turn) {
-      co_await check_ended.Wait();
+      co_await check_ended.Wait(*deadline);
     } else {
-      turn = co_await waiting.Acquire();
+      turn = co_await Within(*deadline, waiting.Acquire());
     }
   }
 }
@@ -306,7 +336,7 @@ Task<Status> DiskCache::State::Move(ChunkKey chunk) {
   const Result<Bytes> block = co_await files.Read(old.block);
   if (!block.ok() || !Has(chunk, old.serial)) co_return Status();
   // The journal is waiting, and must get its room even while the archive is slow or away.
-  std::optional<Extents> extents = MakeRoom(CeilToSector(SizeOf(*block)), /*with_checks=*/false);
+  std::optional<Extents> extents = MakeRoom(CeilToSector(SizeOf(*block)), std::nullopt);
   if (!extents) co_return Status();
   std::optional<CachedBlock> written =
       co_await Write(old.block.version, *block, *std::move(extents));
@@ -320,31 +350,62 @@ Task<Status> DiskCache::State::Move(ChunkKey chunk) {
   co_return Status();
 }
 
+// Moves or drops the blocks beyond the limit. Gives the last copies that are still there.
+Task<std::vector<ChunkKey>> DiskCache::State::Vacate() {
+  std::vector<ChunkKey> outside;
+  if (files.blocks_bytes() > space.limit_bytes()) {
+    std::int64_t outside_bytes = 0;
+    co_await Visit([&](ChunkKey chunk, const CachedBlock& block) {
+      if (LiesWithin(block, space.limit_bytes())) return false;
+      outside_bytes += block.size_bytes;
+      if (outside_bytes > kMaxMovedBytes && !is_last_copy(chunk)) return Drop(chunk);
+      outside.push_back(chunk);
+      return false;
+    });
+    std::ignore = co_await ForEach(outside.size(), kMovesInFlight,
+                                   [&](std::size_t i) { return Move(outside[i]); });
+    std::erase_if(outside, [this](const ChunkKey& chunk) {
+      const Entry* entry = Find(chunk);
+      return entry == nullptr || LiesWithin(entry->block, space.limit_bytes()) ||
+             (!is_last_copy(chunk) && Drop(chunk));
+    });
+  }
+  // Waits out the writes that got their space under the old limit.
+  co_await writing.Acquire(kMaxWritingBytes);
+  co_return outside;
+}
+
+// Gives whether the limit fell. `outside` has all blocks that lie beyond the old one.
+bool DiskCache::State::SetLimits(std::int64_t bytes, std::span<const ChunkKey> outside) {
+  const std::int64_t old_limit = space.limit_bytes();
+  capacity = bytes;
+  limits = CacheFiles::LimitsFor(bytes);
+  space.SetLimit(limits.blocks_bytes);
+  for (const ChunkKey& chunk : outside) {
+    if (Find(chunk) == nullptr) continue;
+    for (const Extent& extent : Find(chunk)->block.extents) {
+      const std::int64_t start = std::max(extent.offset, old_limit);
+      const std::int64_t end = std::min(extent.end(), space.limit_bytes());
+      if (start < end) space.Claim({start, end - start});
+    }
+  }
+  return space.limit_bytes() < old_limit;
+}
+
+// It takes back more and more of the room, until all last copies lie within it.
 Task<bool> DiskCache::State::Resize(std::int64_t capacity_bytes) {
   const Semaphore::Permit turn = co_await resizing.Acquire();
-  const std::int64_t old_limit = space.limit_bytes();
-  limits = CacheFiles::LimitsFor(capacity_bytes);
-  space.SetLimit(limits.blocks_bytes);
-  if (space.limit_bytes() < old_limit) {
-    if (files.blocks_bytes() > space.limit_bytes()) {
-      std::vector<ChunkKey> movable;
-      std::int64_t outside_bytes = 0;
-      co_await Visit([&](ChunkKey chunk, const CachedBlock& block) {
-        if (LiesWithin(block, space.limit_bytes())) return false;
-        outside_bytes += block.size_bytes;
-        if (outside_bytes > kMaxMovedBytes && !is_last_copy(chunk)) return Drop(chunk);
-        movable.push_back(chunk);
-        return false;
-      });
-      std::ignore = co_await ForEach(movable.size(), kMovesInFlight,
-                                     [&](std::size_t i) { return Move(movable[i]); });
-      for (const ChunkKey& chunk : movable) {
-        const Entry* entry = Find(chunk);
-        if (entry != nullptr && !LiesWithin(entry->block, space.limit_bytes())) Drop(chunk);
-      }
+  const std::int64_t old_capacity = capacity;
+  std::vector<ChunkKey> outside;
+  if (SetLimits(capacity_bytes, {})) outside = co_await Vacate();
+  while (!outside.empty()) {
+    std::int64_t outside_bytes = kSectorBytes;
+    for (const ChunkKey& chunk : outside) {
+      if (const Entry* entry = Find(chunk)) outside_bytes += CeilToSector(entry->block.size_bytes);
     }
-    // Waits out the writes that got their space under the old limit.
-    co_await writing.Acquire(kMaxWritingBytes);
+    const std::int64_t more_bytes = std::max(outside_bytes, (capacity - capacity_bytes) / 4);
+    SetLimits(std::min(capacity + more_bytes, old_capacity), outside);
+    outside = co_await Vacate();
   }
   co_await files.SetLimits(limits);
   co_return true;
@@ -425,9 +486,14 @@ Task<Result<Bytes>> DiskCache::Get(ChunkKey chunk, Version version) {
 
 Task<bool> DiskCache::Put(ChunkKey chunk, Version version, Bytes block, bool spare) {
   if (block.empty() || !state_->open) co_return false;
-  const bool stored = co_await state_->Put(chunk, version, std::move(block));
+  const bool stored = co_await state_->Put(chunk, version, std::move(block), /*is_offer=*/false);
   if (spare && VersionOf(chunk) == version) state_->spares.insert(chunk);
   co_return stored;
+}
+
+Task<> DiskCache::Offer(ChunkKey chunk, Version version, Bytes block) {
+  if (block.empty() || !state_->open) co_return;
+  co_await state_->Put(chunk, version, std::move(block), /*is_offer=*/true);
 }
 
 void DiskCache::Promote(const ChunkKey& chunk) { state_->spares.erase(chunk); }
@@ -475,6 +541,8 @@ std::vector<ChunkKey> DiskCache::KeysAfter(const ChunkKey& after, std::size_t li
 Task<> DiskCache::SetCapacity(std::int64_t capacity_bytes) {
   co_await state_->RunToEnd(state_->Resize(capacity_bytes));
 }
+
+std::int64_t DiskCache::capacity_bytes() const { return state_->capacity; }
 
 std::int64_t DiskCache::used_bytes() const { return state_->files.used_bytes(); }
 

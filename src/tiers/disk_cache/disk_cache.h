@@ -45,6 +45,9 @@ class DiskCache {
   // Evicts to make room. Keeps a newer version that it has. Gives whether the block is there.
   // A `spare` block is evicted before all others, unless it has been read.
   Task<bool> Put(ChunkKey chunk, Version version, Bytes block, bool spare = false);
+  // The same for write-back, which must not wait for a slow archive's checks or share its rate with
+  // them. The block is then stored only if there is free room.
+  Task<> Offer(ChunkKey chunk, Version version, Bytes block);
   void Promote(const ChunkKey& chunk);  // It is no longer spare.
   // Whether such a block would evict nothing, and leave some room for others.
   bool HasRoomForSpare(std::int64_t size_bytes) const;
@@ -53,7 +56,7 @@ class DiskCache {
   void Protect(std::function<bool(const ChunkKey&)> is_last_copy);
   bool IsProtected(const ChunkKey& chunk) const;
   // `Put` then evicts a block for which `needs` holds only once `has_last_copy` has said no, and
-  // stores nothing if that fails. Spare blocks are not asked about, nor is any by `SetCapacity`.
+  // stores nothing if that fails. `SetCapacity` asks about none.
   struct Check {
     std::function<bool(const ChunkKey&)> needs;
     std::function<Task<Result<bool>>(ChunkKey)> has_last_copy;
@@ -67,8 +70,10 @@ class DiskCache {
   // Up to `limit` keys after `after`, in order.
   std::vector<ChunkKey> KeysAfter(const ChunkKey& after, std::size_t limit) const;
 
-  // The journal shares the disk. On return, the files take no more than this.
+  // The journal shares the disk. On return, the files take no more than `capacity_bytes()`, which
+  // is more than was asked only if protected blocks need the room.
   Task<> SetCapacity(std::int64_t capacity_bytes);
+  std::int64_t capacity_bytes() const;
   std::int64_t used_bytes() const;  // The size of its files.
 
  private:

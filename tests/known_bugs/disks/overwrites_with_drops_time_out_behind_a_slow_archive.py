@@ -1,6 +1,6 @@
-"""A writer that overwrites steps and drops the oldest fails behind a slow archive.
+"""A writer that overwrites parts of chunks and drops the oldest steps fails behind a slow archive.
 
-It should only slow down. A slice of write-back may not end among the pieces of a dropped chunk, so
+It should only slow down. A slice of write-back may not end among such pieces of a dropped chunk, so
 no room comes free until a whole shard is uploaded. The control drops nothing.
 """
 
@@ -23,7 +23,8 @@ def story(c):
     random, end, writes, first = np.random.default_rng(0), time.monotonic() + 110, 0, 0
     while time.monotonic() < end:
         try:
-            array[first + writes % RING] = random.integers(1, 2**31, (256, 256), "int32")
+            cells = random.integers(1, 2**31, (256, 256), "int32")
+            array[first + writes % RING, 1:-1] = cells[1:-1]
         except upwell.Unavailable as error:
             say(f"write {writes}: {error}")
             return True
