@@ -104,6 +104,27 @@ def test_parts_that_fill_the_disks_give_way_to_other_writers_and_small_ones_stay
     assert not own[0].any()
 
 
+def test_a_commit_of_parts_that_gave_way_ends_although_a_node_has_restarted(make_cluster):
+    cluster = make_cluster(disk="64MiB", write_window="4s")
+    db, greedy = cluster.connect(), cluster.connect(timeout=2)
+    form = {"shape": (4000, 512, 512), "dtype": "u4", "chunks": (1, 32, 512), "codec": "none"}
+    model, own = db.create_array("model", **form), greedy.create_array("own", **form)
+    cells, tickets = noise(512, 512), []
+    with greedy.hold_parts():
+        with contextlib.suppress(upwell.Unavailable, upwell.NoSpace):
+            for step in range(4000):
+                with greedy.prepare() as part:
+                    part.write(own, step, cells)
+                tickets.append(part.ticket)
+        model[:16] = cells
+        follower = next(node for node in cluster.status()["nodes"] if not node["committer"])
+        cluster.kill(f"node-{follower['id']}")
+        cluster.up()
+        with pytest.raises(upwell.TimedOut, match="prepare the parts again"):
+            cluster.connect(timeout=30).commit(tickets)
+    assert not db["own"][0].any()
+
+
 def test_a_reduction_of_large_chunks_that_are_mostly_fill_stays_within_the_memory(cluster):
     shape = (8, 4096, 4096)
     db = cluster.connect()

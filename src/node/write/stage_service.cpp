@@ -68,10 +68,12 @@ Task<Status> StageService::Copy(Named& named, Version began) {
     named.pieces.insert(named.pieces.end(), pieces.begin(), pieces.end());
   }
   if (fetched.ok()) co_return fetched;
-  if (const auto decided = log_.machine().Decided(named.pieces.front().key.write))
-    co_return decided->status.code() == Code::kCancelled ? TicketWasGivenUp() : TicketWasUsed();
-  co_return began < log_.state().horizon ? Status(Code::kDataLoss, "the part has expired")
-                                         : fetched;
+  const auto decided = log_.machine().Decided(named.pieces.front().key.write);
+  if (decided && decided->status.code() != Code::kCancelled) co_return TicketWasUsed();
+  // Not kTimedOut, which tells a writer that room is coming free.
+  co_return decided || began < log_.state().horizon
+      ? Status(Code::kDataLoss, "the part has expired or was given up")
+      : fetched;
 }
 
 // A writer's message may wait for those that this node sends on. So they have a share of their own,
