@@ -157,7 +157,6 @@ def test_an_inner_group_with_its_own_steps_takes_no_labels_of_its_run(store, nam
         (("y", "x"), ("y", "x", "valid_time"), "valid_time"),
         (("y", "x"), ("t", "y", "x"), "t"),
         (("latitude", "longitude"), ("number", "latitude", "longitude"), "number"),
-        (("cell",), ("step", "cell"), "step"),
         (("cycle", "x"), ("x", "cycle"), "cycle"),
         (("step", "x"), ("member", "step", "x"), "step"),
         (("step", "x"), ("step", "lead_time", "x"), "step"),
@@ -176,21 +175,28 @@ def test_an_added_variable_is_ordered_as_its_run_but_not_as_a_grid(
     assert store[name]["new"].order == order
 
 
-def test_an_added_variable_is_refused_if_either_dimension_may_hold_the_steps(store, name, url):
-    upwell.to_upwell(xr.Dataset({"old": (("a", "x"), np.ones((3, 2)))}), url)
-    added = xr.Dataset({"new": (("b", "a", "x"), np.ones((2, 3, 2)))})
-    with pytest.raises(ValueError, match="order='a' or order='b'"):
+@pytest.mark.parametrize(
+    ("old", "new"), [("a", "b"), ("year", "lead"), ("i", "member"), ("obs", "depth")]
+)
+def test_an_added_variable_is_refused_if_either_dimension_may_hold_the_steps(
+    store, name, url, old, new
+):
+    track = {"lat": (old, np.ones(3), {"units": "degrees_north"})} if old == "obs" else {}
+    upwell.to_upwell(xr.Dataset({"old": ((old, "x"), np.ones((3, 2)))}, track), url)
+    added = xr.Dataset({"new": ((new, old, "x"), np.ones((2, 3, 2)))})
+    with pytest.raises(ValueError, match=f"order='{old}' or order='{new}'"):
         upwell.to_upwell(added, url, mode="a")
-    assert list(store[name]) == ["old"]
-    upwell.to_upwell(added, url, mode="a", order="a")
-    upwell.to_upwell(added.rename(new="newer", b="c"), url, mode="a")
-    assert store[name]["new"].order == store[name]["newer"].order == "a"
+    assert "new" not in store[name]
+    upwell.to_upwell(added, url, mode="a", order=old)
+    upwell.to_upwell(added.rename({"new": "newer", new: "c"}), url, mode="a")
+    assert store[name]["new"].order == store[name]["newer"].order == old
 
 
-@pytest.mark.parametrize("sign", ["durations", "restart", "window", "one step"])
+@pytest.mark.parametrize("sign", ["durations", "dates", "restart", "window", "one step"])
 def test_an_added_variable_joins_a_run_that_has_shown_its_steps(store, name, url, sign):
     steps = 1 if sign == "one step" else 3
     coords = {"a": np.arange(steps).astype("m8[s]")} if sign == "durations" else {}
+    coords |= {"when": ("a", np.arange(steps).astype("M8[s]"))} if sign == "dates" else {}
     upwell.to_upwell(xr.Dataset({"old": (("a", "x"), np.ones((steps, 2)))}, coords), url)
     if sign == "restart":
         store[name].unpublish(2)

@@ -9,9 +9,7 @@ from upwell._schema import Schema
 from upwell.errors import InvalidArgument, NotFound
 
 _STEPS = re.compile(r"(?i)step|lead|^(t|date)$")
-_SPACE = re.compile(
-    r"(?i)(^|_)([nrx]?([ijxyz]|lat|lon)|latitude|longitude|lev(el)?|depth|height|north|east)($|_)"
-)
+_HORIZONTAL = re.compile(r"(?i)(^|_)([nrx]?([xy]|lat|lon)|latitude|longitude|north|east)($|_)")
 
 
 def _last(path: str) -> str:
@@ -23,7 +21,7 @@ def _has_steps(info: _native.ArrayInfo) -> bool:
     spec, length = info.spec, info.spec.shape[info.order_dim]
     return bool(
         _STEPS.search(spec.order)
-        or (_last(spec.name) == spec.order and counts_time(cf_attrs(spec)))
+        or (len(spec.dims) == 1 and counts_time(cf_attrs(spec)))
         or info.order_dim > 0
         or length <= 1
         or 0 < sum(run.stop - run.start for run in info.published) < length
@@ -54,12 +52,8 @@ def steps_dim(contents: Contents, added: Schema) -> str | None:
         return None
     if any(map(_has_steps, ordered)):
         return dim
-    units = [str(cf_attrs(info.spec).get("units")) for info in ordered]
-    if _SPACE.search(dim) or "degrees_north" in units:
+    if _HORIZONTAL.search(dim):
         return None if times or ahead else dim
-    spans = {_last(path) for path, own in added.variables.items() if counts_time(own.attrs)}
-    if ahead & spans or any(map(_STEPS.search, ahead)):
-        return None
     if ahead:
         raise ValueError(
             f"the stored arrays are ordered by {dim!r}, but the new ones have {min(ahead)!r} "
