@@ -40,12 +40,13 @@ A time limit on that check would leave most of a large cache unchecked.
 **Known last copies.** A cache that shrank for the journal dropped those that it could not move, for lack of room or on a failed write. In the
 simulator, 12 of 24 were never archived again. The cache now takes back as much room as they need, and writers wait for the rest. If they take more than an
 eighth of the disk, writes may fail sooner while the archive is full or away. A second node's spare copies are now checked like all others.
+And one failed read of the disk used to drop a last copy. It now stays until it can be read, or another copy replaces it.
 
 The checks caused [two bugs of their own](bug-eviction-checks-hold-others-up.md).
 
 **What is left.** The journal takes the room of all other blocks without a check. Writes must collect on the disks while the archive is slow or away, and only
 the archive can tell which copies are the last. The one whole cure is a cache that never borrows the journal's room, and so has an eighth of the disk. That was not built.
-From reading, two narrower ways remain. A block is dropped when a read of it from the disk fails. And a newer image replaces an unchecked older one before it is archived itself.
+From reading, one narrower way remains: a newer image replaces an unchecked older one before it is archived itself.
 
 **Tests.** `LastCopy.*` in `tests/scenarios/last_copy_test.cpp`, `LastCopies.KeepTheirRoomWhileWritesFillTheDisk`, `DiskCache.KeepsALastCopyForAsLongAsItIsOne`,
 `DiskCache.ShrinksNoFurtherThanItsLastCopiesAllow`, `DiskCache.ChecksASpareBlockBeforeItGoes`, and

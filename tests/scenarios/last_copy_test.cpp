@@ -154,6 +154,32 @@ TEST_F(LastCopy, IsNotReplacedByAWriteBackThatFails) {
   ExpectWholeInTheArchive();
 }
 
+TEST_F(LastCopy, OutlastsDisksThatCannotBeReadForAWhile) {
+  FlipFirstImage();
+  archive_.full = true;
+  world_.RunFor(1min);
+  ASSERT_TRUE(world_.Run(Evict(scenario_.testbed.client, false)).ok());
+  for (Machine& machine : scenario_.cluster.machines) machine.disk.conditions.read_error_chance = 1;
+  world_.RunFor(30s);
+  for (Machine& machine : scenario_.cluster.machines) machine.disk.conditions = {};
+  archive_.full = false;
+  world_.RunFor(1min);
+  ExpectWholeInTheArchive();
+}
+
+TEST_F(LastCopyInOnePass, ThatBecomesUnreadableIsReplacedByTheSecondNodes) {
+  world_.RunFor(5min);
+  archive_.full = true;
+  archive_.objects.erase(FirstImage().object);
+  EXPECT_GT(CountLosses(), 0U);
+  world_.RunFor(10s);
+  ASSERT_TRUE(world_.Run(Evict(scenario_.testbed.client, false)).ok());
+  scenario_.Keepers()[0]->disk.file("cache-blocks").Resize(0);
+  archive_.full = false;
+  world_.RunFor(1min);
+  ExpectWholeInTheArchive();
+}
+
 TEST_F(LastCopy, IsFetchedFromTheSecondNode) {
   Machine& owner = *scenario_.Keepers()[0];
   for (const FileEntry& file : owner.disk.entries()) {

@@ -65,6 +65,9 @@ Task<bool> Rescuer::Secure(ShardId shard, ArchivedImage image) {
   bool secured = !(co_await FromDisk(image)).empty();
   if (!secured) {
     const Bytes block = co_await FromElsewhere(shard, image);
+    // The disk keeps a last copy that it cannot read.
+    if (!block.empty() && tiers_.disk().VersionOf(image.chunk) == image.version)
+      tiers_.disk().Drop(image.chunk);
     secured = co_await tiers_.disk().Put(image.chunk, image.version, block);
   }
   const auto known = cases_.find({image.chunk, image.version});
@@ -79,6 +82,8 @@ Task<Bytes> Rescuer::FromDisk(const ArchivedImage& image) {
   const Result<Bytes> block = co_await tiers_.disk().Get(image.chunk, image.version);
   if (block.ok() && IsCopyOf(image, *block)) co_return *block;
   if (block.ok()) tiers_.disk().Drop(image.chunk);
+  if (const auto known = cases_.find({image.chunk, image.version}); known != cases_.end())
+    known->second.secured = false;
   co_return Bytes();
 }
 

@@ -477,7 +477,7 @@ Task<Result<Bytes>> DiskCache::Get(ChunkKey chunk, Version version) {
     if (!state_->Has(chunk, entry.serial)) continue;
     if (!block.ok()) {
       ++state_->failures;
-      state_->Drop(chunk);
+      if (!state_->is_last_copy(chunk)) state_->Drop(chunk);  // The disk may yet recover.
     }
     co_return block;
   }
