@@ -181,3 +181,35 @@ def test_a_backup_keeps_new_manifests_beside_a_moment_that_was_undone(make_clust
     cluster.run("backup", backup)
     cluster.run("restore", backup, "x", "--as=again")
     assert connection["again/v"][::40, 0].tolist() == list(range(0, 2400, 40))
+
+
+@pytest.mark.parametrize("way", ["put back", "recovered"])
+def test_a_ticket_from_an_undone_run_commits_nothing(make_cluster, tmp_path, way):
+    cluster = make_cluster(nodes=2)
+    cluster.connect().create_array("a", (4, 10), "int32", chunks=(1, 10))[:] = 1
+    cluster.run("backup", tmp_path / "backup")
+    copy = take_copy(cluster, tmp_path / "copy")
+
+    def go_back():
+        if way == "put back":
+            put_back(cluster, copy)
+            return
+        cluster.down()
+        shutil.rmtree(cluster.dir / "archive")
+        command("recover", "--dir", cluster.dir, "--discard-etcd", "--from", tmp_path / "backup")
+        cluster.up()
+
+    go_back()
+    for trial in range(5):  # Two runs often, but not always, number their members alike.
+        before = cluster.connect(timeout=30 + 2 * trial)
+        with before.prepare() as part:
+            part.write(before["a"], np.s_[:], 2)
+        go_back()
+        after = cluster.connect(timeout=31 + 2 * trial)
+        busy = after.create_array("busy", (1,), "int32")
+        for count in range(100):  # The log grows longer than it was.
+            busy[0] = count
+        with pytest.raises(upwell.TimedOut):
+            after.commit([part.ticket])
+        assert (after["a"][:] == 1).all()
+        go_back()

@@ -20,6 +20,8 @@ using Block = BlockCipher::Block;
 
 // A write set has two members, and each handoff that a write meets adds one. This bounds the work.
 constexpr std::int64_t kMaxAcksPerShard = 64;
+// In place of a position, this and a member's id. No version is so high.
+constexpr std::uint64_t kStartMark = std::uint64_t{1} << 63;
 
 // The first 128 bits of a digest of all that gives a part's cells their meaning.
 Block NameOfPart(const Account& account, WriteId id, std::uint32_t part, std::uint64_t array,
@@ -40,6 +42,22 @@ Block NameOfPiece(Block part, std::int64_t ordinal, std::uint64_t member) {
 
 Status Forged() {
   return {Code::kPermissionDenied, "the nodes' receipts do not cover this write's cells"};
+}
+
+// The log forgets it when the node starts again. Then the member's pieces no longer count alone.
+std::optional<std::uint64_t> NonceOf(const LogState& state, MemberId member) {
+  const auto entry = state.members.find(member);
+  if (entry == state.members.end()) return std::nullopt;
+  const NodeEntry& node = state.nodes.at(entry->second.node);
+  return node.member == member ? std::optional(node.registration.nonce()) : std::nullopt;
+}
+
+Status CheckStart(const LogState& state, MemberId member, std::uint64_t nonce) {
+  if (Raw(member) > Raw(state.version)) return Forged();
+  if (NonceOf(state, member).value_or(nonce) == nonce) return {};
+  return {Code::kTimedOut,
+          "the cluster has gone back to an earlier state since these cells were sent; write or "
+          "prepare them again"};
 }
 
 }  // namespace
@@ -65,20 +83,29 @@ std::string Receipts::Issue(const pb::StageRequest& request, Version staged_at,
       pending_.push_back(NameOfPiece(part, ordinal, request.member()));
     }
   }
-  Block receipt{Raw(staged_at), SumOfPending()};
+  return Seal({Raw(staged_at), SumOfPending()});
+}
+
+std::string Receipts::IssueStart(const LogState& state, MemberId member) {
+  const std::optional<std::uint64_t> nonce = NonceOf(state, member);
+  if (!nonce || state.level < Level::kRelease04) return "";
+  return Seal({kStartMark | Raw(member), *nonce});
+}
+
+std::string Receipts::Seal(Block receipt) {
   seal_.Encrypt({&receipt, 1});
   return {reinterpret_cast<const char*>(&receipt), sizeof receipt};
 }
 
-Status Receipts::Check(const Catalog& catalog, const pb::Change& change, const Account& account) {
+Status Receipts::Check(const LogState& state, const pb::Change& change, const Account& account) {
   std::int64_t chunks_left = kMaxChunksPerCommit;
   for (const pb::Change& part : change.prepared()) {
-    UPWELL_TRY(CheckOne(catalog, part, change.began(), account, chunks_left));
+    UPWELL_TRY(CheckOne(state, part, change.began(), account, chunks_left));
   }
-  return CheckOne(catalog, change, change.began(), account, chunks_left);
+  return CheckOne(state, change, change.began(), account, chunks_left);
 }
 
-Status Receipts::CheckOne(const Catalog& catalog, const pb::Change& change, std::uint64_t began,
+Status Receipts::CheckOne(const LogState& state, const pb::Change& change, std::uint64_t began,
                           const Account& account, std::int64_t& chunks_left) {
   if (change.receipts().size() % sizeof(Block) != 0 ||
       change.ack_shards_size() != change.ack_members_size() ||
@@ -88,7 +115,7 @@ Status Receipts::CheckOne(const Catalog& catalog, const pb::Change& change, std:
   std::uint64_t balance = 0;
   for (int index = 0; index < change.parts_size(); ++index) {
     const pb::Part& part = change.parts(index);
-    const auto array = catalog.Find(ArrayId{part.array()});
+    const auto array = state.catalog->Find(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
     UPWELL_LET(box, DecodeBox(part.box()));
     UPWELL_TRY(CheckWithinLargestShape(*array->layout, box));
@@ -116,6 +143,10 @@ Status Receipts::CheckOne(const Catalog& catalog, const pb::Change& change, std:
   change.receipts().copy(reinterpret_cast<char*>(receipts.data()), change.receipts().size());
   seal_.Decrypt(receipts);
   for (const auto& [staged_at, sum] : receipts) {
+    if (staged_at >= kStartMark) {
+      UPWELL_TRY(CheckStart(state, MemberId{staged_at - kStartMark}, sum));
+      continue;
+    }
     if (staged_at < began) return Forged();
     balance -= sum;
   }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/crypto.h"
-#include "log/catalog.h"
+#include "log/state.h"
 #include "rpc/call.h"
 #include "wire/messages.pb.h"
 
@@ -25,17 +25,21 @@ class Receipts {
 
   // Requires that this member has synced all the request's pieces.
   std::string Issue(const pb::StageRequest& request, Version staged_at, const Account& account);
+  // To go with a receipt of this member. Members' ids recur when a cluster goes back to a copy or a
+  // backup, so it names the start of the node. Empty while an older release may check it.
+  std::string IssueStart(const LogState& state, MemberId member);
 
   // Fails with kPermissionDenied unless the change's receipts cover exactly the pieces in the
   // shards that it says were acknowledged, none staged before its `began` or by another user. Each
   // prepared part has receipts of its own. Fails as the log would if an array is missing, or a box
-  // is malformed.
-  Status Check(const Catalog& catalog, const pb::Change& change, const Account& account);
+  // is malformed, and with kTimedOut if another start of a member's node gave a receipt.
+  Status Check(const LogState& state, const pb::Change& change, const Account& account);
 
  private:
-  Status CheckOne(const Catalog& catalog, const pb::Change& change, std::uint64_t began,
+  Status CheckOne(const LogState& state, const pb::Change& change, std::uint64_t began,
                   const Account& account, std::int64_t& chunks_left);
   std::uint64_t SumOfPending();
+  std::string Seal(BlockCipher::Block receipt);
 
   BlockCipher numbers_;
   BlockCipher seal_;

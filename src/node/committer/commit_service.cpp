@@ -111,7 +111,7 @@ Answered<CommitMethod> CommitService::Commit(const pb::Change& change, const Cal
   *forwarded.mutable_change() = change;
   // A failure may only mean that this node lags, so the committer has the last word.
   if (Sabotaged("vouch-unchecked") ||
-      receipts_.Check(*log_.state().catalog, change, call.from->account).ok()) {
+      receipts_.Check(log_.state(), change, call.from->account).ok()) {
     forwarded.set_vouched(true);
     forwarded.mutable_change()->clear_receipts();
   }
@@ -169,9 +169,8 @@ Task<Result<pb::CommitResponse>> CommitService::Gather(pb::Change part, const Or
   }
   if (decided && !decided->status.ok())
     co_return Verdict(pb::CommitResponse::VERDICT_REFUSED, decided->status);
-  if (const Status covered = vouched || decided
-                                 ? Status()
-                                 : receipts_.Check(*log_.state().catalog, part, from.account);
+  if (const Status covered =
+          vouched || decided ? Status() : receipts_.Check(log_.state(), part, from.account);
       !covered.ok()) {
     co_return Verdict(pb::CommitResponse::VERDICT_TURNED_AWAY, covered);
   }
@@ -330,8 +329,7 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool
                    kMaxReaderChangeBytes);
     }
   }
-  if (WritesCells(change) && !vouched)
-    UPWELL_TRY(receipts_.Check(*state.catalog, change, from.account));
+  if (WritesCells(change) && !vouched) UPWELL_TRY(receipts_.Check(state, change, from.account));
   // A trial doubles the edits' cost on this node, so those who may edit anything are spared it.
   if (rights.MayWrite("") || !EditsCatalog(change)) return {};
   // A ticket that has been used would fail by its own first commit, and gets a plainer answer.

@@ -243,7 +243,8 @@ Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& reque
   pb::StageResponse response;
   response.set_watched(*entered != nullptr);
   response.set_staged_at(Raw(*staged_at));
-  response.set_receipt(receipts_.Issue(request, *staged_at, from.account));
+  response.set_receipt(receipts_.Issue(request, *staged_at, from.account) +
+                       receipts_.IssueStart(log_.state(), MemberId{request.member()}));
   co_return response;
 }
 
