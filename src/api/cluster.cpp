@@ -187,11 +187,15 @@ Status Cluster::Commit(const Transaction& transaction) const {
 
 void Cluster::CommitAsync(Transaction transaction, std::function<void(Status)> done) const {
   // What comes before or after those blocks, which an I/O thread must not.
-  if (MayJoinWindow(transaction) || MayBeginCycle(transaction)) {
-    return std::thread([cluster = *this, owned = std::move(transaction), done = std::move(done)] {
-             done(cluster.Commit(owned));
-           })
-        .detach();
+  if (MayJoinWindow(*state_, transaction) || MayBeginCycle(transaction)) {
+    try {
+      std::thread([cluster = *this, owned = std::move(transaction), done] {
+        done(cluster.Commit(owned));
+      }).detach();
+    } catch (const std::system_error& error) {
+      done(Error(Code::kUnavailable, "cannot start a thread for the commit: {}", error.what()));
+    }
+    return;
   }
   state_->RunAsync(
       state_->pool->NextIoNumber(),

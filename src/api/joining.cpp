@@ -405,23 +405,22 @@ bool MayWriteFirstDates(const BoxWrite& write) {
   return write.box.rank() == 1 && write.box[0].start < kTellingSteps && !write.cells.empty();
 }
 
-Task<Result<std::set<std::uint64_t>>> FirstDatesWritten(Client& client,
-                                                        const Transaction& transaction) {
+std::set<std::uint64_t> FirstDatesWritten(const ClusterView& view, const Transaction& transaction) {
   std::set<std::uint64_t> arrays;
   for (const BoxWrite& write : transaction.writes) {
-    const auto known = client.view().FindArray(ArrayId{write.array});
     if (!MayWriteFirstDates(write)) continue;
+    const auto known = view.FindArray(ArrayId{write.array});
     const auto facts = known ? known->facts() : nullptr;
     if (!facts || (HoldsDates(facts->info.spec) && LacksFirstDates(facts->info)))
       arrays.insert(write.array);
   }
-  co_return arrays;
+  return arrays;
 }
 
 }  // namespace
 
-bool MayJoinWindow(const Transaction& transaction) {
-  if (std::ranges::any_of(transaction.writes, MayWriteFirstDates)) return true;
+bool MayJoinWindow(const Cluster::State& state, const Transaction& transaction) {
+  if (!FirstDatesWritten(state.pool->view(), transaction).empty()) return true;
   if (transaction.share && transaction.share->rank != 0) return false;
   return std::ranges::any_of(transaction.edits, [](const Edit& edit) {
     return PublishesTellingStep(edit) || IsRename(edit);
@@ -430,13 +429,9 @@ bool MayJoinWindow(const Transaction& transaction) {
 
 Result<std::optional<Transaction>> ExemptOtherDates(const std::shared_ptr<Cluster::State>& state,
                                                     const Transaction& transaction) {
-  std::set<std::uint64_t> begun;
-  if (std::ranges::any_of(transaction.writes, MayWriteFirstDates)) {
-    UPWELL_LET(dates, state->Run(FirstDatesWritten, transaction));
-    begun = std::move(dates);
-  }
+  std::set<std::uint64_t> begun = FirstDatesWritten(state->pool->view(), transaction);
   const bool is_other_rank = transaction.share && transaction.share->rank != 0;
-  if (begun.empty() && (is_other_rank || !MayJoinWindow(transaction)))
+  if (begun.empty() && (is_other_rank || !MayJoinWindow(*state, transaction)))
     return std::optional<Transaction>();
   const Cluster cluster(state);
   Exempter exempter(cluster, transaction);

@@ -14,7 +14,7 @@
 namespace upwell {
 
 // Whether it is worth asking, for a caller that would need a thread for it.
-bool MayJoinWindow(const Transaction& transaction);
+bool MayJoinWindow(const Cluster::State& state, const Transaction& transaction);
 
 // The transaction with the edits that say so. Mostly there are none.
 Result<std::optional<Transaction>> ExemptOtherDates(const std::shared_ptr<Cluster::State>& state,

@@ -88,6 +88,16 @@ def test_a_window_spares_a_group_whose_other_dates_were_written_asynchronously(c
     assert dropped == []
 
 
+def test_asynchronous_writes_to_the_start_of_an_array_share_a_thread(cluster, prefix):
+    source = ROOT / "tests/cluster/async_threads.cpp"
+    program = compile_with_pkg_config("g++", source, "upwell", prefix, "-std=c++20")
+    array = cluster.connect().create_array("plain", 16, "int64")
+    threads = int(run(program, "plain", UPWELL_CLUSTER=cluster.address))
+    assert array[:4].tolist() == [1, 2, 3, 4]
+    cluster.connect().delete("plain")
+    assert threads == 1
+
+
 def test_fortran_sees_the_transpose_of_what_python_sees(cluster, prefix):
     source = ROOT / "tests" / "cluster" / "fortran_checks.f90"
     program = compile_with_pkg_config("gfortran", source, "upwell-fortran", prefix)
