@@ -250,15 +250,28 @@ bool HoldsSeriesOf(const Cycle& next, const Cycle& cycle) {
   return CoverUnbegun(held, cycle);
 }
 
+// Whether they include one of the cycle's variables that have the most dimensions, however
+// they are ordered. A climatology's `time` hides a forecast that runs along `step`.
+bool CoverFields(const std::set<std::string>& begun, const Cycle& cycle) {
+  std::map<std::size_t, std::vector<ArrayInfo>> by_rank;
+  for (const ArrayInfo& array : cycle.contents.arrays)
+    by_rank[array.spec.dims.size()].push_back(array);
+  if (by_rank.empty()) return true;
+  const auto fields = VariablesIn(cycle, by_rank.rbegin()->second, /*for_unpublished=*/true);
+  return std::ranges::find_first_of(fields, begun) != fields.end();
+}
+
 // Whether `next` has begun more than what is static, as far as `cycle` shows what there is to
 // begin.
 bool MayReplace(const Cycle& next, const Cycle& cycle) {
   if (cycle.begins && next.begins > cycle.begins) return true;
   if (cycle.begins && !HasWhatDates(next, cycle)) return false;
+  const auto begun = VariablesIn(next, next.contents.arrays, /*for_unpublished=*/false);
+  // Dates from before the day in the cycle's name may be those of a climatology.
+  if (next.begins && next.begins < cycle.named && !CoverFields(begun, cycle)) return false;
   // Its forecast may be whole though it is not published, or be about to be written again.
   const bool may_lack_forecast = cycle.begins || !cycle.published || HasRestarted(cycle);
-  if (may_lack_forecast && next.begins <= cycle.named && !CoverUnbegun(next.variables, cycle))
-    return false;
+  if (may_lack_forecast && next.begins <= cycle.named && !CoverUnbegun(begun, cycle)) return false;
   return next.variables == cycle.variables ||
          !std::ranges::includes(cycle.variables, next.variables);
 }

@@ -361,3 +361,37 @@ def test_means_that_are_renamed_within_their_run_stay_with_it(store, name):
     assert means.latest() == MONTHS - 1
     run.unpublish(1)
     assert means.latest() == 0
+
+
+@pytest.mark.parametrize("published", [False, True])
+@pytest.mark.parametrize("has_normals", [False, True])
+@pytest.mark.parametrize("dim", ["step", "time"])
+def test_a_climatology_does_not_replace_a_cycle_without_dates(
+    store, name, dim, has_normals, published
+):
+    forecast = xr.Dataset({"sst": ((dim, "y", "x"), np.ones((2, 3, 4)))})
+    first, second = "2027-01-05", "2027-01-06"
+    upwell.to_upwell(forecast.chunk(), store.url(f"{name}/{first}"), compute=published)
+    if has_normals:
+        upwell.to_upwell(normals_of_a_cycle(), store.url(f"{name}/{first}/normals"))
+    store[name].retain_cycles(1)
+    upwell.to_upwell(normals_of_a_cycle(), store.url(f"{name}/{second}/normals"))
+    assert set(store[name]) == {first, second}
+    store[name].retain_cycles(1)
+    assert set(store[name]) == {first, second}
+    store.create_array(f"{name}/{second}/sst", (0, 3, 4), "f8", dims=(dim, "y", "x"))
+    store[name].retain_cycles(1)
+    assert set(store[name]) == {first, second}
+    store[name][second]["sst"].append(np.ones((3, 4)))
+    store[name].retain_cycles(1)
+    assert set(store[name]) == {second}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for the forecast")
+def test_a_climatology_of_its_forecasts_rank_does_not_replace_a_cycle_along_step(store, name):
+    forecast = xr.Dataset({"sst": (("step", "x"), CELLS)})
+    upwell.to_upwell(forecast, store.url(f"{name}/2027-01-05"))
+    upwell.to_upwell(normals_of_a_cycle(), store.url(f"{name}/2027-01-05/normals"))
+    store[name].retain_cycles(1)
+    upwell.to_upwell(normals_of_a_cycle(), store.url(f"{name}/2027-01-06/normals"))
+    assert "2027-01-05" in store[name]
