@@ -16,4 +16,7 @@ Where no cycle publishes, it must hold one of each. An undated cycle that has pu
 
 **A second case.** Another tester showed that a dated climatology alone deleted a cycle whose steps are no dates, such as lead times, published or not. A newer cycle whose dates lie
 before the older one's name must now have published one of that one's variables with the most dimensions. `test_a_climatology_does_not_replace_a_cycle_without_dates` shows it.
-By reading, that does not help if the cycle's own climatology has as many dimensions as its forecast along `step`.
+If those are ordered in several ways, it needs one of each. So a mask with that many dimensions that is never published keeps such cycles.
+
+**Still open.** If each cycle's own climatology has more dimensions than its forecast along `step`, it is taken for the forecast. That case of
+`test_a_large_climatology_does_not_replace_a_cycle_along_step` is expected to fail. Asking for every array would keep all such cycles that have an unpublished mask.

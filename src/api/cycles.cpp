@@ -250,15 +250,16 @@ bool HoldsSeriesOf(const Cycle& next, const Cycle& cycle) {
   return CoverUnbegun(held, cycle);
 }
 
-// Whether they include one of the cycle's variables that have the most dimensions, however
-// they are ordered. A climatology's `time` hides a forecast that runs along `step`.
+// Whether they include one of the cycle's variables that have the most dimensions, for each way in
+// which those are ordered. A climatology's `time` hides a forecast that runs along `step`.
 bool CoverFields(const std::set<std::string>& begun, const Cycle& cycle) {
-  std::map<std::size_t, std::vector<ArrayInfo>> by_rank;
+  std::map<std::size_t, std::map<std::string, std::vector<ArrayInfo>>> by_rank;
   for (const ArrayInfo& array : cycle.contents.arrays)
-    by_rank[array.spec.dims.size()].push_back(array);
-  if (by_rank.empty()) return true;
-  const auto fields = VariablesIn(cycle, by_rank.rbegin()->second, /*for_unpublished=*/true);
-  return std::ranges::find_first_of(fields, begun) != fields.end();
+    by_rank[array.spec.dims.size()][array.spec.order].push_back(array);
+  return by_rank.empty() || std::ranges::all_of(by_rank.rbegin()->second, [&](const auto& alike) {
+           const auto fields = VariablesIn(cycle, alike.second, /*for_unpublished=*/true);
+           return std::ranges::find_first_of(fields, begun) != fields.end();
+         });
 }
 
 // Whether `next` has begun more than what is static, as far as `cycle` shows what there is to

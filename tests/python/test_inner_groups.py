@@ -387,11 +387,15 @@ def test_a_climatology_does_not_replace_a_cycle_without_dates(
     assert set(store[name]) == {second}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for the forecast")
-def test_a_climatology_of_its_forecasts_rank_does_not_replace_a_cycle_along_step(store, name):
-    forecast = xr.Dataset({"sst": (("step", "x"), CELLS)})
+OUTRANKED = pytest.mark.xfail(raises=AssertionError, reason="it is taken for the forecast")
+
+
+@pytest.mark.parametrize("levels", [False, pytest.param(True, marks=OUTRANKED)])
+def test_a_large_climatology_does_not_replace_a_cycle_along_step(store, name, levels):
+    forecast, normals = xr.Dataset({"sst": (("step", "x"), CELLS)}), normals_of_a_cycle()
+    normals = normals.expand_dims("depth", axis=1) if levels else normals
     upwell.to_upwell(forecast, store.url(f"{name}/2027-01-05"))
-    upwell.to_upwell(normals_of_a_cycle(), store.url(f"{name}/2027-01-05/normals"))
+    upwell.to_upwell(normals, store.url(f"{name}/2027-01-05/normals"))
     store[name].retain_cycles(1)
-    upwell.to_upwell(normals_of_a_cycle(), store.url(f"{name}/2027-01-06/normals"))
+    upwell.to_upwell(normals, store.url(f"{name}/2027-01-06/normals"))
     assert "2027-01-05" in store[name]
