@@ -310,9 +310,10 @@ class Exempter {
       UPWELL_LET(left, StepsAbove(moved.name, dim));
       UPWELL_LET(joined, StepsAbove(to, dim));
       const bool was_hidden = moved.name.find("/.") != std::string::npos;
-      if (!was_hidden && !left.ordered().empty() && !joined.ordered().empty() &&
+      const bool has_begun = left.latest() || !left.withdrawn().empty();
+      if (!was_hidden && has_begun && !left.ordered().empty() && !joined.ordered().empty() &&
           left.ordered().front().id == joined.ordered().front().id) {
-        continue;  // It stays below the same run, which has judged it already.
+        continue;  // It stays below the same run, whose first publish has judged it.
       }
       UPWELL_LET(differs, DiffersFromRun(own, to));
       if (differs)

@@ -399,3 +399,13 @@ def test_a_large_climatology_does_not_replace_a_cycle_along_step(store, name, le
     store[name].retain_cycles(1)
     upwell.to_upwell(normals, store.url(f"{name}/2027-01-06/normals"))
     assert "2027-01-05" in store[name]
+
+
+def test_a_climatology_that_is_renamed_before_its_run_begins_keeps_its_steps(store, name):
+    run = preallocated(store, name)
+    normals = by_hand(run)
+    for step in range(MONTHS):
+        normals.publish(step)
+    store.rename(f"{name}/normals", f"{name}/climate")
+    run.unpublish(1)
+    assert_untouched(normals, MONTHS - 1)
