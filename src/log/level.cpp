@@ -50,7 +50,7 @@ Level NextLevel(const LogState& state) {
 
 void RaiseLevel(LogState& state, Level level) {
   if (std::exchange(state.level, level) < Level::kRelease04 && level >= Level::kRelease04) {
-    SkipArrayIds(state, DigestOfStarts(state));
+    for (const auto& [id, node] : state.nodes) SkipArrayIds(state, node.registration);
     GiveGroupsIds(state);
     UncoverAllAttached(state);
   }

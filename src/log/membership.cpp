@@ -62,8 +62,8 @@ Status Register(LogState& state, const pb::Register& request) {
   NodeEntry& node = state.nodes[id];
   if (node.drained) return Error(Code::kPermissionDenied, "node {} was drained", Raw(id));
   if (node.member != MemberId{} && node.registration.nonce() == request.nonce()) return Outdated();
-  if (state.level >= Level::kRelease04 && (node.member != MemberId{} || state.found.era() != 0))
-    SkipArrayIds(state, request.skipped_ids());
+  if (state.level >= Level::kRelease04 && (node.member != MemberId{} || request.after_recovery()))
+    SkipArrayIds(state, request);
   (void)Expel(state, node.member);
   node.quarantine.clear();
   node.registration = request;
@@ -187,8 +187,8 @@ std::uint64_t DigestOfStarts(const LogState& state) {
   return digest;
 }
 
-void SkipArrayIds(LogState& state, std::uint64_t random) {
-  state.next_array += random % kMaxSkippedIds;
+void SkipArrayIds(LogState& state, const pb::Register& request) {
+  state.next_array += request.skipped_ids() % kMaxSkippedIds;
 }
 
 }  // namespace upwell

@@ -13,6 +13,6 @@ Status ApplyMembership(LogState& state, const pb::Record& record);
 std::uint64_t DigestOfStarts(const LogState& state);
 
 // If the whole cluster was put back to a copy, programs may hold handles to the next ids.
-void SkipArrayIds(LogState& state, std::uint64_t random);
+void SkipArrayIds(LogState& state, const pb::Register& request);
 
 }  // namespace upwell

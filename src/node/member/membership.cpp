@@ -253,7 +253,9 @@ pb::Record Membership::Registration() const {
   request->set_pid(options_.pid);
   request->set_dir(options_.dir);
   request->set_nonce(nonce_);
-  if (log_.state().level >= Level::kRelease04)
+  request->set_after_recovery(log_.state().found.era() != 0);
+  // A new cluster has no past whose ids could recur.
+  if (log_.state().level >= Level::kRelease04 || !empty_disk_ || request->after_recovery())
     request->set_skipped_ids(static_cast<std::uint32_t>(nonce_ >> 32));
   request->set_level(Raw(options_.release.level));
   return record;

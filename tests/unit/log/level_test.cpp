@@ -81,6 +81,18 @@ TEST_F(Levels, TheFirstReleasesStateKeepsItsFormUntilThisOneAppends) {
   EXPECT_EQ(NextLevel(old.state()), Level::kRelease03);
 }
 
+// Otherwise a stored log would give its arrays other ids when it is applied again.
+TEST_F(Levels, IdsJumpOnlyAsFarAsRegistrationsAsk) {
+  RegisterAt(1, kNewestLevel);
+  for (const std::uint32_t skipped : {0U, 7U}) {
+    LogState raised = state();
+    raised.level = Level::kRelease03;
+    raised.nodes.at(NodeId{1}).registration.set_skipped_ids(skipped);
+    RaiseLevel(raised, Level::kRelease04);
+    EXPECT_EQ(raised.next_array, state().next_array + skipped);
+  }
+}
+
 TEST_F(Levels, AKindOfRecordIsRefusedBelowTheLevelThatAddedIt) {
   pb::Record record;
   record.set_recoverable(1);
