@@ -18,5 +18,6 @@ Where no cycle publishes, it must hold one of each. An undated cycle that has pu
 before the older one's name must now have published one of that one's variables with the most dimensions. `test_a_climatology_does_not_replace_a_cycle_without_dates` shows it.
 If those are ordered in several ways, it needs one of each. So a mask with that many dimensions that is never published keeps such cycles.
 
-**Still open.** If each cycle's own climatology has more dimensions than its forecast along `step`, it is taken for the forecast. That case of
-`test_a_large_climatology_does_not_replace_a_cycle_along_step` is expected to fail. Asking for every array would keep all such cycles that have an unpublished mask.
+**A third case.** If each cycle's climatology had more dimensions than its forecast along `step`, or was dated after the cycle's name, it was taken for the forecast.
+Dates that two cycles share are static, so the newer must then hold a variable of each order in the older, and have published it if the older has. Asking that every array be
+published would have kept all cycles with an unpublished mask. `test_a_large_climatology_does_not_replace_a_cycle_along_step` failed before.

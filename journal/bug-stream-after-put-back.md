@@ -10,6 +10,9 @@ The job's next steps have the undone cells, with no error.
 **Fix.** Each answer carries a digest of the random nonces with which the nodes last registered. Cells count as unchanged only under the digest that they came with.
 My first try kept the digest only with a read's shares, and the test still failed: a slice that was fetched ahead keeps its own record.
 
-**Cost.** Ten bytes in each request and answer. After any node restarts, cells that were fetched ahead travel once more. A client of 0.3.0 sends no digest, and is not covered.
+**A second case.** The next tester showed that a plain read which waited through the put-back mixed answers from both runs. A read whose answers have different digests now
+asks for all of them once more. `ReadTest.MixesNoAnswersFromBeforeAndAfterAPutBack` failed before.
+
+**Cost.** Ten bytes in each request and answer. After any node restarts, cells that were fetched ahead, or by a read that was under way, travel once more. A client of 0.3.0 sends no digest, and is not covered.
 
 **Test.** `test_a_stream_gives_no_undone_cells_after_all_disks_are_put_back` in `tests/cluster/test_restored_clients.py`, which failed before.

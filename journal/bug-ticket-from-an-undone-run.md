@@ -11,6 +11,6 @@ vouched for the new members. A plain write that retried its commit across such a
 **Fix.** Each receipt comes with the member's id and the random nonce of its registration, sealed. A commit is turned away if that member now has another nonce.
 The nonce could not go into the receipt's sum, since a ticket outlives a restart, and the log then forgets the old nonce.
 
-**Cost.** A receipt takes 32 bytes in place of 16, once all nodes run 0.4.0. So tickets are a little larger.
+**Cost.** A receipt takes 32 bytes in place of 16, once all nodes run 0.4.0. So tickets are a little larger. A committer from an earlier commit of 0.4.0 refuses such receipts, as a tester showed, so those builds cannot run beside this one.
 
 **Test.** `test_a_ticket_from_an_undone_run_commits_nothing` in `tests/cluster/test_restored_clients.py`. Both its cases failed before.

@@ -7,8 +7,9 @@ days last to first, with no error. `--append` refused the next day and took the 
 
 **Cause.** A series counted as falling if any one file ended lower than it began.
 
-**Fix.** It falls only if labels fall throughout every file in which they change.
+**Fix.** It falls only if labels fall throughout most of the files in which they change. My first version asked that of all of them, and the next tester
+showed the mirror image: one unsorted file turned a falling series round.
 
-**Cost.** None. A series of falling labels with one unsorted file is now joined in rising order.
+**Cost.** None.
 
-**Test.** `test_a_series_runs_backwards_only_if_all_its_files_do` in `tests/python/test_file_meanings.py`. Its six cases of rising series failed before.
+**Test.** `test_a_series_runs_backwards_only_if_most_of_its_files_do` in `tests/python/test_file_meanings.py`. Its six cases of rising series failed before.

@@ -16,3 +16,4 @@ ago. But the log may have reached the next noted position a moment after that on
 second, so the new rule would leave little or nothing of such a window.
 
 **Test.** `DelayedCommit.IsRefusedAsSoonAsTheWindowHasPassed`. `StandsUntilShortlyBeforeTheWindowEnds` bounds the cost.
+`ShortWindow.RefusesACommitAsSoonAsItHasPassed` shows what is left, and is expected to fail.

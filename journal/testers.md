@@ -31,17 +31,29 @@ Each find has a file `bug-NAME.md`.
 | The fixes of datasets, for a quarter of an hour | `b2c829a3` | 3, one of them a loss |
 
 That tester's checkers were run again on `0498771e`, by the model that made the last fixes. Two records, of 111,032 calls under faults of nodes, disks, etcd and the archive, had no violation and no failed call.
-No tester has tried to break the fixes of the core that came after `ee8bb860`, nor any of the operator's after `3ee173f4`.
 
-These are the results of the 813,000 calls, promise by promise. "Held" means that the runs exercised a promise, some only in part, and saw no violation.
+## The latest search
+
+| Part | Code | Finds |
+| --- | --- | --- |
+| Recorded histories: 791,480 calls, about 155 faults | `96600c57` to `4272c414` | 4 failures, two of them caused by the check before eviction. The records had no lost, stale or torn cell. |
+| Clients and connectors | `96600c57` | 4, two of them losses |
+| The operator's tools | `7079aafb` | 6, four of them losses, and five after a cluster had gone back. A rolling upgrade with 146,440 calls had no lost, stale or torn cell. |
+| The fixes of clients and datasets | `f798b55a` to `2046d7e3` | 7, two of them losses, and four caused by fixes |
+| The fixes of the core and the operator's tools | `e28451c4` to `2046d7e3` | 4, two of them caused by fixes, and one a loss. Two rolling upgrades from 0.3.0, with 193,816 calls, had no lost, stale or torn cell. |
+
+No tester has tried to break the three fixes after `2046d7e3`: a read across a put-back, a large climatology in a cycle, and the direction of a series. The testers' scripts for them pass.
+
+These are the results of the 791,480 calls, promise by promise. "Held" means that the runs exercised a promise, some only in part, and saw no violation.
+They had no cluster that was put back, which is where the other testers broke B1, B2, B4 and B15.
 
 | Result | Promises |
 | --- | --- |
-| Held | B1, B2, B3, B4, B5, B6, B7, B11, B12, B13, B14, W1, W2, W3, W4, W5, W6, W10, W11, W13, W14, W22, R1, R2, R3, R5, R12, C1, C2, C3, C6, C7, C8, C10, C11, C16, C17, T1, T2, T3, T4, T5, T6, D2, D5, D6, D7, D8, D9, N1, N6, N9, N10, N12, O2, O3, O9, O15, O16, O19, H1, V1, V5 |
-| Broken | B15, W15, W19, O1, O4, O6, O8, O11, H2, H3, M5 |
-| Not checked | The other 181 |
+| Held | B1, B2, B3, B4, B5, B6, B7, B11, B12, B13, W1, W2, W3, W4, W5, W6, W10, W11, W13, W14, W22, R1, R2, R3, R4, R5, C1, C2, C3, C6, C7, C8, C10, C11, C16, C17, T1, T2, T3, T4, T5, T6, T8, D2, D5, D6, D7, D8, D9, N1, N6, N9, N10, N12, O1, O2, O3, O4, O6, O8, O9, O15, O16, O19, H1, V1, V5, V8, V11 |
+| Broken | B14, W15, W19, R11, R12, O11 |
+| Not checked | The other 180 |
 
-What broke O11 and W19 is [still open](bug-drops-keep-slices-long.md). The other breaks have fixes.
+What broke B14, R12 and O11 [while the archive was away](bug-eviction-checks-hold-others-up.md) is still open, as is [one break of W19](bug-first-load-behind-a-distant-archive.md). The others have fixes.
 
 ## The first history, promise by promise
 

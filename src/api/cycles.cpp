@@ -41,6 +41,8 @@ struct Cycle {
   std::set<std::string> variables;  // Those that have begun, as `VariablesIn` names them.
   std::set<std::string> dating;     // Those of them that gave `begins`.
   std::map<std::string, std::set<std::string>> unbegun;  // The variables of each other series.
+  // Its variables, but no labels, by their order and by whether they have published.
+  std::map<std::pair<std::string, bool>, std::set<std::string>> kinds;
 };
 
 // Takes what `Calendar::Format` gives.
@@ -161,6 +163,11 @@ Status ReadDates(const Cluster& cluster, Cycle& cycle, bool for_unpublished) {
   DatasetSpec dataset{.groups = cycle.contents.groups};
   for (const ArrayInfo& array : cycle.contents.arrays) dataset.arrays.push_back(array.spec);
   const auto labels = LabelledArrays(dataset);
+  for (const ArrayInfo& array : cycle.contents.arrays) {
+    if (labels.contains(array.spec.name)) continue;
+    cycle.kinds[{array.spec.order, !array.published.empty()}].merge(
+        VariablesIn(cycle, {array}, /*for_unpublished=*/true));
+  }
   for (auto& [group, arrays] : EverySeries(cycle.contents, cycle.dim)) {
     std::optional<std::int64_t> first;
     for (ArrayInfo& array : arrays) {
@@ -262,6 +269,15 @@ bool CoverFields(const std::set<std::string>& begun, const Cycle& cycle) {
          });
 }
 
+// Whether `next` holds a variable of each kind in the cycle, and has published it if the cycle has.
+bool CoversKinds(const Cycle& next, const Cycle& cycle) {
+  return std::ranges::all_of(cycle.kinds, [&](const auto& kind) {
+    const auto held =
+        VariablesIn(next, next.contents.arrays, /*for_unpublished=*/!kind.first.second);
+    return std::ranges::find_first_of(kind.second, held) != kind.second.end();
+  });
+}
+
 // Whether `next` has begun more than what is static, as far as `cycle` shows what there is to
 // begin.
 bool MayReplace(const Cycle& next, const Cycle& cycle) {
@@ -270,6 +286,8 @@ bool MayReplace(const Cycle& next, const Cycle& cycle) {
   const auto begun = VariablesIn(next, next.contents.arrays, /*for_unpublished=*/false);
   // Dates from before the day in the cycle's name may be those of a climatology.
   if (next.begins && next.begins < cycle.named && !CoverFields(begun, cycle)) return false;
+  // So may dates that both have.
+  if (next.begins && next.begins == cycle.begins && !CoversKinds(next, cycle)) return false;
   // Its forecast may be whole though it is not published, or be about to be written again.
   const bool may_lack_forecast = cycle.begins || !cycle.published || HasRestarted(cycle);
   if (may_lack_forecast && next.begins <= cycle.named && !CoverUnbegun(begun, cycle)) return false;

@@ -213,3 +213,19 @@ def test_a_ticket_from_an_undone_run_commits_nothing(make_cluster, tmp_path, way
             after.commit([part.ticket])
         assert (after["a"][:] == 1).all()
         go_back()
+
+
+@pytest.mark.xfail(raises=upwell.Unavailable, reason="the process keeps the undone run's map")
+def test_a_new_connection_writes_after_all_disks_are_put_back(cluster, tmp_path):
+    cluster.connect(timeout=21).create_array("a", (60, 20000), "int32", chunks=(1, 10000))
+    copy = take_copy(cluster, tmp_path / "copy")
+    for _ in range(2):  # Each start makes the map's version higher.
+        cluster.down()
+        cluster.up()
+    old = cluster.connect(timeout=8)["a"]
+    old[:] = 2
+    put_back(cluster, copy)
+    other = cluster.connect(timeout=22)["a"]
+    for _ in range(1500):  # The log grows longer than it was.
+        other[0, 0] = 1
+    cluster.connect(timeout=8)["a"][:] = 3

@@ -406,7 +406,7 @@ def test_wide_counts_with_integer_scales_are_not_attached_unscaled(attach):
         ([9, 5, 3, 1], [9, 5, 5, 1], [2, 1, 0]),
     ],
 )
-def test_a_series_runs_backwards_only_if_all_its_files_do(
+def test_a_series_runs_backwards_only_if_most_of_its_files_do(
     store, name, tmp_path, usual, second, days, append
 ):
     files = [tmp_path / f"{day}.nc" for day in range(3)]
@@ -417,3 +417,11 @@ def test_a_series_runs_backwards_only_if_all_its_files_do(
     for batch in [[files[day]] for day in days] if append else [files]:
         group = upwell.import_files(batch, store, name, workers=2, append=append)
     assert group["day"][::4].tolist() == days
+
+
+def test_one_unsorted_file_does_not_turn_a_falling_series_round(store, name, tmp_path):
+    ages = [[29, 25, 23, 21], [19, 13, 15, 11], [9, 5, 3, 1]]
+    for number, own in enumerate(ages):
+        xr.Dataset({"v": ("age", own)}, {"age": own}).to_netcdf(tmp_path / f"{number}.nc")
+    group = upwell.import_files(tmp_path, store, name, workers=2, dim="age")
+    assert group["v"][:].reshape(3, 4).tolist() == ages

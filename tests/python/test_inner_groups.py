@@ -387,18 +387,20 @@ def test_a_climatology_does_not_replace_a_cycle_without_dates(
     assert set(store[name]) == {second}
 
 
-OUTRANKED = pytest.mark.xfail(raises=AssertionError, reason="it is taken for the forecast")
-
-
-@pytest.mark.parametrize("levels", [False, pytest.param(True, marks=OUTRANKED)])
-def test_a_large_climatology_does_not_replace_a_cycle_along_step(store, name, levels):
+@pytest.mark.parametrize("published", [False, True])
+@pytest.mark.parametrize("levels", [False, True])
+def test_a_large_climatology_does_not_replace_a_cycle_along_step(store, name, levels, published):
     forecast, normals = xr.Dataset({"sst": (("step", "x"), CELLS)}), normals_of_a_cycle()
     normals = normals.expand_dims("depth", axis=1) if levels else normals
-    upwell.to_upwell(forecast, store.url(f"{name}/2027-01-05"))
+    upwell.to_upwell(forecast, store.url(f"{name}/2027-01-05/run"))
     upwell.to_upwell(normals, store.url(f"{name}/2027-01-05/normals"))
+    if not published:
+        store[f"{name}/2027-01-05/run"].unpublish(0)
     store[name].retain_cycles(1)
     upwell.to_upwell(normals, store.url(f"{name}/2027-01-06/normals"))
     assert "2027-01-05" in store[name]
+    upwell.to_upwell(forecast, store.url(f"{name}/2027-01-06/run"))
+    assert list(store[name]) == ["2027-01-06"]
 
 
 def test_a_climatology_that_is_renamed_before_its_run_begins_keeps_its_steps(store, name):

@@ -1,4 +1,5 @@
 // A request to commit that was delayed past the write window, by committers that saw little of it.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "scenarios/scenario.h"
@@ -11,13 +12,13 @@ class DelayedCommit : public testing::Test {
  protected:
   static constexpr Duration kWindow = 20s;
 
-  static NodeOptions Options() {
+  static NodeOptions Options(Duration window) {
     NodeOptions options = Scenario::Nodes(3);
-    options.write_window = kWindow;
+    options.write_window = window;
     return options;
   }
 
-  DelayedCommit() {
+  explicit DelayedCommit(Duration window = kWindow) : scenario(Options(window)) {
     change.set_id_low(1);
     change.set_began(Raw(scenario.world.Run(scenario.testbed.client.RecentPosition())));
     change.add_edits()->mutable_create_group()->set_name("late");
@@ -58,7 +59,7 @@ class DelayedCommit : public testing::Test {
     for (Machine& machine : scenario.cluster.machines) machine.process->Resume();
   }
 
-  Scenario scenario{Options()};
+  Scenario scenario;
   pb::Change change;
 };
 
@@ -86,6 +87,18 @@ TEST_F(DelayedCommit, IsRefusedAsSoonAsTheWindowHasPassed) {
     }
     EXPECT_EQ(verdict, pb::CommitResponse::VERDICT_TOO_OLD) << i;
   }
+}
+
+class ShortWindow : public DelayedCommit {
+ protected:
+  static constexpr Duration kShort = 4s;
+  ShortWindow() : DelayedCommit(kShort) {}
+};
+
+// Expected to fail. See the README's known issues.
+TEST_F(ShortWindow, RefusesACommitAsSoonAsItHasPassed) {
+  scenario.world.RunFor(kShort);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Deliver(), pb::CommitResponse::VERDICT_COMMITTED), "Deliver");
 }
 
 TEST_F(DelayedCommit, IsRefusedByACommitterThatStartedSince) {

@@ -91,7 +91,8 @@ def _in_turn(path: str, labels: Sequence[list[Any]], files: Sequence[Source]) ->
     labelled = list(zip(labels, files, strict=True))
     pairs = [(at, file) for at, file in labelled if at]
     changing = [at for at, _ in pairs if min(at) < max(at)]
-    sign = -1 if changing and all(at == sorted(at, reverse=True) for at in changing) else 1
+    falling = sum(at == sorted(at, reverse=True) for at in changing)
+    sign = -1 if 2 * falling > len(changing) else 1
     pairs.sort(key=lambda pair: sign * pair[0][0])
     for (earlier, a), (later, b) in itertools.pairwise(pairs):
         if not max(sign * at for at in earlier) < min(sign * at for at in later):

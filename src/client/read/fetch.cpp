@@ -452,6 +452,38 @@ Task<Status> Round::Defer(Share& share, Status failure) {
   co_return Status();
 }
 
+Task<Status> AskAtOneVersion(Client& client, const Reader& reader, ReadBuffer& buffer,
+                             const Hint& hint, ReadOptions options, Retry& retry) {
+  UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh(hint, options));
+  if (reader.snapshot() || buffer.shares.size() < 2 || Sabotaged("skip-second-round")) {
+    co_return Status();
+  }
+  // Starting again is no progress, so these tries have a deadline of their own.
+  for (Retry restarts(client);; co_await restarts.Pause()) {
+    Version newest{};
+    Version known_until = kLatest;
+    for (const Share& share : buffer.shares) {
+      newest = std::max(newest, share.history.lo);
+      known_until = std::min(known_until, share.history.hi);
+    }
+    if (known_until >= newest) co_return Status();
+    const Status status = co_await Round(client, reader, buffer, retry).AskAt(newest);
+    if (status.code() != Code::kVersionGone) co_return status;
+    restarts.NoteObstacle(status);
+    if (restarts.expired()) co_return restarts.GiveUp("read cells that keep changing");
+    ++buffer.retries;
+    UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh({}, options));
+  }
+}
+
+bool SpansAStart(const ReadBuffer& buffer) {
+  std::uint64_t seen = 0;
+  return std::ranges::any_of(buffer.shares, [&seen](const Share& share) {
+    if (seen == 0) seen = share.history.starts;
+    return share.history.starts != 0 && share.history.starts != seen;
+  });
+}
+
 }  // namespace
 
 pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const ReadBuffer& buffer,
@@ -490,26 +522,10 @@ Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, con
   };
   const Duration timeout = client.options().timeout;
   Retry retry(client, buffer.holds != nullptr ? timeout / kGuessesPerTimeout : timeout);
-  UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh(hint, options));
-  if (reader.snapshot() || buffer.shares.size() < 2 || Sabotaged("skip-second-round")) {
-    co_return Status();
-  }
-  // Starting again is no progress, so these tries have a deadline of their own.
-  for (Retry restarts(client);; co_await restarts.Pause()) {
-    Version newest{};
-    Version known_until = kLatest;
-    for (const Share& share : buffer.shares) {
-      newest = std::max(newest, share.history.lo);
-      known_until = std::min(known_until, share.history.hi);
-    }
-    if (known_until >= newest) co_return Status();
-    const Status status = co_await Round(client, reader, buffer, retry).AskAt(newest);
-    if (status.code() != Code::kVersionGone) co_return status;
-    restarts.NoteObstacle(status);
-    if (restarts.expired()) co_return restarts.GiveUp("read cells that keep changing");
-    ++buffer.retries;
-    UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh({}, options));
-  }
+  UPWELL_CO_TRY(co_await AskAtOneVersion(client, reader, buffer, hint, options, retry));
+  // The cluster may have been put back to a copy between two answers. The next are all from after.
+  if (!SpansAStart(buffer)) co_return Status();
+  co_return co_await AskAtOneVersion(client, reader, buffer, {}, options, retry);
 }
 
 }  // namespace upwell

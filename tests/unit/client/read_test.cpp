@@ -30,6 +30,15 @@ TEST_F(ReadTest, AsksAnOwnerThatIsBehindAgainAtTheNewestVersion) {
   EXPECT_EQ(node(2).reads.size(), 1);
 }
 
+TEST_F(ReadTest, MixesNoAnswersFromBeforeAndAfterAPutBack) {
+  node(1).starts = node(1).value = 2;
+  node(2).starts = node(2).value = 3;
+  node(1).before_read = [asked = 0](Node& self, const pb::ReadRequest&) mutable {
+    if (++asked > 1) self.starts = self.value = 3;
+  };
+  EXPECT_THAT(*ReadCells(kOneCellOfEachShard), Each(3));
+}
+
 TEST_F(ReadTest, StartsAgainIfThatVersionIsGone) {
   node(2).lo = node(2).hi = node(2).value = 9;
   node(1).before_read = [&](Node& self, const pb::ReadRequest& request) {

@@ -139,6 +139,7 @@ Task<> ScriptedCluster::Serve(int id) {
     Answer<pb::ReadResponse> answer;
     answer.message.set_lo(self.lo);
     answer.message.set_hi(self.hi);
+    answer.message.set_starts(self.starts);
     if (self.spread != 0) {
       pb::Spread& advice = *answer.message.add_spreads();
       advice.set_width(self.spread);
@@ -147,7 +148,8 @@ Task<> ScriptedCluster::Serve(int id) {
     answer.message.set_redirect(self.redirects && request.may_redirect());
     if (answer.message.redirect()) co_return answer;
     answer.message.set_map_version(map_.version());
-    answer.message.set_unchanged(request.has_cells() && request.known_lo() == self.lo);
+    answer.message.set_unchanged(request.has_cells() && request.known_lo() == self.lo &&
+                                 request.known_starts() == self.starts);
     if (!answer.message.unchanged()) {
       answer.cells = {Bytes::Copy(std::string(BytesAsked(request), static_cast<char>(self.value)))};
     }

@@ -29,6 +29,7 @@ class ScriptedCluster : public testing::Test {
     std::uint8_t value = 0;
     std::uint64_t lo = 1;
     std::uint64_t hi = 1;
+    std::uint64_t starts = 0;
     std::uint32_t spread = 0;
     bool redirects = false;
     std::uint64_t staged_at = 100;
