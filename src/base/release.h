@@ -16,12 +16,13 @@ enum class Level : std::uint32_t {
   kRelease02 = 2,
   kRelease03 = 3,
   kRelease04 = 4,
+  kRelease05 = 5,
 };
 
-inline constexpr Level kNewestLevel = Level::kRelease04;
+inline constexpr Level kNewestLevel = Level::kRelease05;
 // A release replays every level, but appends none below this. So it cannot run beside a release
 // that does not know this one.
-inline constexpr Level kOldestAppendedLevel = Level::kRelease03;
+inline constexpr Level kOldestAppendedLevel = Level::kRelease04;
 
 // The versions of the wire that a process speaks. Both ends are included.
 struct WireVersions {

@@ -22,7 +22,8 @@ struct LastKinds {
 // The highest field numbers of each level but the newest, which has all the higher ones.
 constexpr std::array kLastKinds{LastKinds{pb::Record::kRecoverable, pb::Edit::kExpectShape},
                                 LastKinds{pb::Record::kPulse, pb::Edit::kAttach},
-                                LastKinds{pb::Record::kDamaged, pb::Attach::kRenewsFieldNumber}};
+                                LastKinds{pb::Record::kDamaged, pb::Attach::kRenewsFieldNumber},
+                                LastKinds{pb::Record::kWriteHorizon, pb::Edit::kTake}};
 static_assert(kLastKinds.size() + 1 == Raw(kNewestLevel), "add a row for the level before");
 
 Status CheckKind(int kind, int LastKinds::* last, Level level) {

@@ -78,7 +78,7 @@ TEST_F(Levels, TheFirstReleasesStateKeepsItsFormUntilThisOneAppends) {
   ASSERT_TRUE(ApplyTo(old, Level::kRelease01).ok());
   EXPECT_EQ(Encode(old.state()).format(), 1);
   EXPECT_EQ(old.state().accepted_hash, 0);
-  EXPECT_EQ(NextLevel(old.state()), Level::kRelease03);
+  EXPECT_EQ(NextLevel(old.state()), kOldestAppendedLevel);
 }
 
 // Otherwise a stored log would give its arrays other ids when it is applied again.
