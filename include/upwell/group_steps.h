@@ -1,8 +1,7 @@
-// A group's arrays, taken together as one series of steps.
+// A group's run and members, taken together as one series of steps.
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -34,29 +33,31 @@ struct NewSteps {
 // all the arrays at once.
 class GroupSteps {
  public:
-  // Without `dim`, the steps run along the ordering dimension of the group's variables. Inner
-  // groups take part, unless their steps are their own, as docs/cycles.md describes.
-  // Fails with kNotFound if no array is ordered by it.
+  // Covers the listed array, or the listed group's run and members. Without `dim`, the steps run
+  // along the dimension that the group has declared, or else along `time`. If that orders none of
+  // those arrays, it fails with a message that names the remedy: with kNotFound while the group may
+  // still be in the making, and otherwise with kInvalidArgument.
   static Result<GroupSteps> Of(const Listing& listing, const std::string& dim = "");
   // The same, though the dimension may order no array. Then it is good only for `Append`.
   static GroupSteps Along(const Listing& listing, const std::string& dim);
-
-  // Without the inner groups that have a coordinate of their own and no steps yet, unless one of
-  // their arrays is `given`. Nothing else says whether such a group is to grow with the others.
-  GroupSteps Growing(const std::set<std::uint64_t>& given) const;
 
   const std::string& dim() const { return dim_; }
   // The arrays that it orders.
   const std::vector<ArrayInfo>& ordered() const { return ordered_; }
   // Those, and the arrays that have the dimension but are ordered by another.
   std::vector<ArrayInfo> arrays() const;
+  // The same arrays, one run at a time, outermost first. Only a run has one length.
+  std::vector<GroupSteps> Runs() const;
+  // The group or array. For one of `Runs`, the group that holds the dimension.
+  const std::string& name() const { return name_; }
   // Of the shortest array.
   std::int64_t length() const;
-  // The one-dimensional array that is named after the dimension, or null.
+  // The outermost one-dimensional array that is named after the dimension, or null.
   const ArrayInfo* coordinate() const;
 
   // The steps that every array has published. Labels do not count, since a program often writes
-  // them once, ahead of its run, and then publishes only its fields. Nor do late arrays.
+  // them once, ahead of its run, and then publishes only its fields. Nor do late arrays. A cycle
+  // has none while it lacks some of its members.
   std::vector<Range> published() const;
   // Those of them that no array has dropped.
   std::vector<Range> readable() const;
@@ -66,53 +67,51 @@ class GroupSteps {
   // An array that has yet to publish the step, or null.
   const ArrayInfo* Awaited(std::int64_t step) const;
 
-  // Adds steps to every array, and gives their indices. docs/cycles.md has the rules. It reads the
-  // labels, and sees the transaction's earlier appends. If the commit fails with kShapeChanged,
-  // another client came first, so list the group and append again.
+  // Adds steps to every array, and gives their indices in the first run. docs/cycles.md has the
+  // rules. It reads the labels, and sees the transaction's earlier appends. If the commit fails with
+  // kShapeChanged, another client came first, so list the group and append again.
   Result<Range> Append(const Cluster& cluster, const NewSteps& steps,
                        Transaction& transaction) const;
-  // Fails if a group above shares these steps, so that they cannot grow alone.
-  Status CheckNotInherited(const Cluster& cluster) const;
   // Makes every array that has the dimension at least this long.
   void Grow(std::int64_t length, Transaction& transaction) const;
   // A late array gets the step published only if it has been written.
   void Publish(std::int64_t step, Transaction& transaction) const;
   void Unpublish(std::int64_t step, Transaction& transaction) const;
   // These two spare the labels, without which the dataset would not open. `Drop` fails if an array
-  // has the dimension but is ordered by another. The group's arrays share one window, which follows
-  // the newest step that all of them have published, and covers those that join later. Zero ends
-  // it along every dimension. Both fail where `CheckUnambiguous` does.
+  // has the dimension but is ordered by another. The arrays share one window, which follows the
+  // newest step that all of them have published, and covers those that join later. Zero keeps all.
   Status Drop(std::int64_t start, std::int64_t stop, Transaction& transaction) const;
   Status Retain(std::int64_t steps, Transaction& transaction) const;
-  // For steps from `Cluster::StepsOf`: fails if nobody named the dimension and it is not plainly
-  // time, or if an index may stand for different dates in different inner groups.
-  Status CheckUnambiguous() const { return check_ ? check_(*this) : Status(); }
+  // Fails if `Drop` might free what the caller does not mean: along a lone array's first dimension
+  // that nobody named, or in members that nobody declared.
+  Status CheckUnambiguous() const;
 
-  // The arrays that `Drop` and `Retain` free, by the group that gives their steps' dates.
+  // The arrays that `Drop` frees, by the group that holds their run.
   std::map<std::string, std::vector<const ArrayInfo*>> Series() const;
 
  private:
   friend class Cluster;
 
-  // For the inner groups that `growing` has left out, to which another part may give the steps.
-  void PublishIfGrown(const GroupSteps& growing, const Range& steps,
-                      Transaction& transaction) const;
-  Result<Range> AppendToAll(const Cluster& cluster, const NewSteps& steps,
+  Result<Range> AppendToRun(const Cluster& cluster, const NewSteps& steps,
                             Transaction& transaction) const;
   // The arrays that decide whether a step is published.
   std::vector<const ArrayInfo*> Deciding() const;
-  // Whether it is late, in a series that has a variable which is not.
+  // Whether it is late, in a run that has a variable which is not.
   bool Follows(const ArrayInfo& array) const;
+  const std::string& RunOf(const ArrayInfo& array) const;
+  Status CheckMayFree() const;
 
+  std::string name_;
+  std::string reference_;  // Empty for an array.
   std::string dim_;
   std::vector<ArrayInfo> ordered_;  // By `dim_`.
   std::vector<ArrayInfo> others_;   // They have `dim_`, and are ordered by another.
   std::set<std::uint64_t> labels_;
-  std::string name_;                      // Of the group. Empty for an array.
-  bool has_leader_ = false;               // Whether some variable is not late.
-  std::vector<std::uint64_t> retaining_;  // The arrays that have a window, along any dimension.
-  std::vector<std::string> groups_;  // It, and inner ones that have a window. None for an array.
-  std::function<Status(const GroupSteps&)> check_;
+  std::map<std::string, std::string> runs_;  // By group: the one that holds its dimension.
+  std::set<std::string> led_runs_;           // Those with a variable that is not late.
+  Declarations declared_;
+  bool lacks_members_ = false;
+  bool dim_is_declared_ = true;
 };
 
 // The arrays that label a dimension: its coordinate, times along it, and their bounds.

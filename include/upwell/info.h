@@ -48,7 +48,8 @@ struct ArrayInfo {
   std::int64_t expired_steps = 0;  // The leading steps that its window has dropped.
   // Rises whenever steps are withdrawn or taken again, which is when their labels may change.
   std::int64_t restarts = 0;
-  bool late = false;  // It joined a group that had published steps, so the group does not await it.
+  bool late = false;  // It joined a run that had published steps, so the run does not await it.
+  bool has_own_window = false;  // `retained_steps` is its own, even if that keeps all.
 };
 
 // Arrays and groups, as they all were at one version.

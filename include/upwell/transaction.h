@@ -12,6 +12,7 @@
 
 #include "upwell/array_spec.h"
 #include "upwell/box.h"
+#include "upwell/declarations.h"
 
 namespace upwell {
 
@@ -57,8 +58,6 @@ struct Publish {
   std::int64_t step = 0;
   std::int64_t count = 1;
   bool if_written = false;  // Leaves out those that neither this commit nor an earlier has written.
-  bool if_grown =
-      false;  // Does nothing unless some part of this commit gives the array those steps.
 };
 // Made by `GroupSteps::Append`. Fails if one of steps start..stop-1 is published. Otherwise they
 // are withdrawn no longer.
@@ -75,10 +74,45 @@ struct Unpublish {
   std::int64_t step = 0;
 };
 // Keeps the newest published step and those before it, `steps` in all. Older ones are dropped, now
-// and whenever a step is published. Zero keeps all from now on.
+// and whenever a step is published. Zero keeps all from now on. It overrides any group's window.
 struct Retain {
   std::uint64_t array = 0;
   std::int64_t steps = 0;
+  bool with_group = false;  // For a copy of an array that had its window from a group.
+};
+// Made by `GroupSteps::Retain`.
+struct RetainGroup {
+  std::string group;
+  std::string dim;
+  std::int64_t steps = 0;
+};
+// Names the dimension along which the group's steps run. Without it, that is `time`.
+struct SetSteps {
+  std::string group;
+  std::string dim;
+};
+// The group's calls also cover the groups whose paths below it fit one of the patterns, now or
+// later. In a pattern, `*`, `?` and `[a-z]` match neither a slash nor a leading dot.
+struct SetMembers {
+  std::string group;
+  std::vector<std::string> patterns;
+};
+// The children whose names fit the format, such as "%Y-%m-%d" or "run%n", are cycles, and have the
+// rule's members. With `steps`, a cycle is finished once its run and `count` members have published
+// that many. An empty format ends the rule and its retention.
+struct SetCycles {
+  std::string group;
+  CycleRule rule;
+};
+// Deletes the cycles that are older than this many finished ones, now and whenever one is finished.
+// Zero keeps all. Refused unless the group has cycles.
+struct RetainCycles {
+  std::string group;
+  std::int64_t cycles = 0;
+};
+// Says that a cycle is whole. `Unpublish` of anything in it undoes that.
+struct Finish {
+  std::string cycle;
 };
 // These two let a program copy an array and then replace it, without losing a write that came
 // between. Watch it under a random key that is not zero, copy it, and put `ExpectUnwritten` first
@@ -119,7 +153,8 @@ struct Attach {
 using Edit = std::variant<edit::CreateArray, edit::CreateGroup, edit::Remove, edit::Rename,
                           edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish,
                           edit::Unpublish, edit::Retain, edit::Watch, edit::ExpectUnwritten,
-                          edit::ExpectShape, edit::Attach, edit::Take>;
+                          edit::ExpectShape, edit::Attach, edit::Take, edit::RetainGroup,
+ edit::SetSteps, edit::SetMembers, edit::SetCycles, edit::RetainCycles, edit::Finish>;
 
 struct BoxWrite {
   std::uint64_t array = 0;
@@ -159,7 +194,7 @@ struct RankPart {
 };
 
 // The edits apply in order, then the writes. It is refused whole if it would leave two arrays of
-// one group with different lengths for a dimension of the same name.
+// one group or run with different lengths for a dimension of the same name.
 struct Transaction {
   std::vector<Edit> edits = {};
   std::vector<BoxWrite> writes = {};

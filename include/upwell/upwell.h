@@ -171,7 +171,7 @@ class Cluster {
   // A group's steps as they are now. See `GroupSteps::Of` for `dim`.
   Result<GroupSteps> StepsOf(const std::string& group, const std::string& dim = "",
                              const Snapshot* snapshot = nullptr) const;
-  // Blocks until all the group's arrays have published the step. Fails with kTimedOut.
+  // Blocks until the group's run and members have published the step. Fails with kTimedOut.
   Status WaitForStep(const std::string& group, std::int64_t step,
                      std::optional<std::chrono::milliseconds> timeout,
                      const std::string& dim = "") const;
@@ -186,11 +186,10 @@ class Cluster {
   Result<std::vector<std::string>> DatesOf(const std::string& name, const std::string& dim,
                                            const Range& steps) const;
 
-  // These two give a transaction, which frees nothing until it is committed. The first drops the
-  // steps that `FindDates` finds, by its own dates in each inner group. The second makes a group
-  // keep its newest cycles, now and whenever a new one publishes a step. Zero keeps all.
+  // Gives a transaction that drops the steps that `FindDates` finds, by its own dates in each run.
   Result<Transaction> PlanDropDates(const std::string& name, const std::string& dim,
                                     const std::string& first, const std::string& last) const;
+  // Gives a transaction with one `edit::RetainCycles`.
   Result<Transaction> PlanRetainCycles(const std::string& group, std::int64_t cycles) const;
 
   // Syncs the transaction's cells on the nodes, shows nothing, and gives a ticket. Any process with

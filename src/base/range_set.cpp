@@ -63,6 +63,17 @@ bool RangeSet::RemoveWithin(const Range& range, std::size_t most_runs) {
   return runs_.size() <= most_runs;
 }
 
+void RangeSet::Intersect(const RangeSet& other) {
+  if (runs_.empty()) return;
+  std::int64_t gap_start = runs_.begin()->first;
+  const std::int64_t end = runs_.rbegin()->second;
+  for (const auto& [start, stop] : other.runs_) {
+    if (gap_start < start) Remove(gap_start, start);
+    gap_start = stop;
+  }
+  if (gap_start < end) Remove(gap_start, end);
+}
+
 void RangeSet::KeepLongestRuns(std::size_t count) {
   const auto length = [](const auto& run) { return run.second - run.first; };
   while (runs_.size() > count) runs_.erase(std::ranges::min_element(runs_, {}, length));

@@ -19,6 +19,8 @@ class RangeSet {
   // Removes the indices of `range`. Stops half way, and gives false, once that has split a run and
   // left more than `most_runs`.
   [[nodiscard]] bool RemoveWithin(const Range& range, std::size_t most_runs);
+  // Removes all that `other` lacks.
+  void Intersect(const RangeSet& other);
   // Removes the shortest runs until no more than `count` are left.
   void KeepLongestRuns(std::size_t count);
 

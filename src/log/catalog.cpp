@@ -3,10 +3,10 @@
 #include "base/status.h"
 #include "grid/spec.h"
 #include "log/catalog_rules.h"
+#include "log/declarations.h"
 #include "log/encoding.h"
 #include "log/references.h"
 #include "log/users.h"
-#include "log/windows.h"
 
 namespace upwell {
 
@@ -190,13 +190,14 @@ void Catalog::PutGroup(const std::string& name, std::shared_ptr<const Attributes
     charge_bytes_ -= ChargeFor(name, **old);
     digest_ -= DigestOf(name, **old);
     if (const std::uint64_t id = GroupIdIn(**old); id != 0) group_names_.Erase(id);
-    if ((*old)->contains(kDueCyclesKey)) with_due_cycles_.Erase(name);
+    if ((*old)->contains(kRetainedCyclesKey)) with_paused_cycles_.Erase(name);
   }
   if (!attributes) return groups.Erase(name);
   charge_bytes_ += ChargeFor(name, *attributes);
   digest_ += DigestOf(name, *attributes);
   if (const std::uint64_t id = GroupIdIn(*attributes); id != 0) group_names_.Set(id, name);
-  if (attributes->contains(kDueCyclesKey)) with_due_cycles_.Set(name, true);
+  if (attributes->contains(kRetainedCyclesKey) && !attributes->contains(kCyclesKey))
+ with_paused_cycles_.Set(name, true);
   groups.Set(name, std::move(attributes));
 }
 

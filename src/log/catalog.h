@@ -72,6 +72,9 @@ struct ArrayEntry {
   Version first_grown{};         // The record that first changed its shape at level 3, if any has.
   bool length_unleased = false;  // No member's lease has ever spoken for its number of steps.
   StepMarks steps = {};
+  // From level 5 on. The id of the group with whose other arrays its window moves, if any.
+  std::uint64_t window_group = 0;
+  bool own_window = false;  // No group's call changes `retained_steps`.
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;
@@ -145,8 +148,8 @@ class Catalog {
   const PersistentMap<ArrayId, bool>& with_layouts() const { return with_layouts_; }
   // By id. See log/references.h.
   const PersistentMap<std::uint64_t, std::string>& group_names() const { return group_names_; }
-  // The groups that have `kDueCyclesKey`.
-  const PersistentMap<std::string, bool>& with_due_cycles() const { return with_due_cycles_; }
+  // The groups that were told to retain cycles before level 5, and have yet to declare them.
+  const PersistentMap<std::string, bool>& with_paused_cycles() const { return with_paused_cycles_; }
   // Leaves out the hidden copies that hold second layouts.
   std::size_t CountVisibleArrays() const;
   // Equal for equal catalogs. Takes constant time.
@@ -173,7 +176,7 @@ class Catalog {
   CatalogHistory history_;
   PersistentMap<ArrayId, bool> with_layouts_;
   PersistentMap<std::uint64_t, std::string> group_names_;
-  PersistentMap<std::string, bool> with_due_cycles_;
+  PersistentMap<std::string, bool> with_paused_cycles_;
   std::uint64_t digest_ = 0;
   PersistentMap<std::string, std::int64_t> unnamed_snapshots_;  // How many, by owner.
   std::int64_t copies_ = 0;                                     // Snapshots that have one.

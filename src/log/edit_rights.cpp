@@ -53,6 +53,8 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
       return edit.set_attributes().array() != 0
                  ? CheckWrite(rights, catalog, edit.set_attributes().array())
                  : rights.CheckWrite(edit.set_attributes().group());
+    case pb::Edit::kDeclare:
+      return rights.CheckWrite(edit.declare().name());
     case pb::Edit::kResize:
       return CheckWrite(rights, catalog, edit.resize().array());
     case pb::Edit::kDrop:

@@ -8,14 +8,16 @@
 #include "grid/spec.h"
 #include "log/breadth.h"
 #include "log/catalog_rules.h"
+#include "log/datasets.h"
+#include "log/declarations.h"
 #include "log/edit_rights.h"
 #include "log/encoding.h"
 #include "log/layout_rules.h"
-#include "log/own_steps.h"
+#include "log/level4/ending.h"
+#include "log/level4/lateness.h"
 #include "log/references.h"
 #include "log/source_rules.h"
 #include "log/step_rules.h"
-#include "log/windows.h"
 
 namespace upwell {
 namespace {
@@ -26,27 +28,6 @@ constexpr std::uint64_t kShardOffsetStep = 7919;
 constexpr std::int64_t kMaxCopiedBytes = 64 * kMiB;
 // A drop may add a run of steps, and must work in a full catalog too.
 constexpr std::int64_t kDropGraceBytes = kMiB;
-
-// The name is a client's, and the refusal is kept until the horizon passes it.
-Status NoSuch(std::string_view what, const std::string& name) {
-  return Error(Code::kNotFound, "there is no {} '{:.{}}'", what, name, kMaxNameBytes);
-}
-
-// An array or a group, with all below it. Groups are in the order of their names.
-struct Subtree {
-  std::vector<std::pair<std::string, std::shared_ptr<const Attributes>>> groups;
-  std::vector<std::shared_ptr<const ArrayEntry>> arrays;
-};
-
-Subtree Below(const Catalog& catalog, const std::string& name) {
-  Subtree tree;
-  catalog.ForEachBelow(name, nullptr, std::nullopt, [&tree](const NamedEntry& entry) {
-    if (entry.array) tree.arrays.push_back(entry.array);
-    if (entry.group) tree.groups.emplace_back(entry.name, entry.group);
-    return true;
-  });
-  return tree;
-}
 
 Status MarkUnlabelled(ArrayEntry& array, const pb::Edit::Take& take) {
   const std::int64_t stop = std::min(take.stop(), array.spec.shape[array.layout->order_dim]);
@@ -86,7 +67,7 @@ class Editor {
     if (state_.level >= Level::kRelease04) UPWELL_TRY(ResolveReferences(catalog_, rights_, edit));
     if (edit.has_take_snapshot() && !edit.take_snapshot().lasting()) {
       adds_passing_snapshot_ = true;
-    } else if (edit.has_drop() || edit.has_unpublish() || edit.has_retain()) {
+    } else if (edit.has_drop() || edit.has_unpublish() || edit.has_retain() || edit.has_declare()) {
       drops_ = true;
     } else if (!edit.has_remove() && !edit.has_release_snapshot() &&
                !edit.has_release_snapshot_by_name() && !edit.has_add_user() &&
@@ -97,7 +78,8 @@ class Editor {
     UPWELL_TRY(CheckRights(rights_, catalog_, edit));
     if (state_.level >= Level::kRelease03) UPWELL_TRY(CheckPlaces(rights_, edit.attach()));
     UPWELL_TRY(Dispatch(edit));
-    if (copied_bytes_ <= kMaxCopiedBytes) return {};
+    if (IsDeclared()) UPWELL_TRY(datasets_.Follow(edit, result_.created));
+    if (draft_.copied_bytes() + snapshot_bytes_ <= kMaxCopiedBytes) return {};
     return Error(Code::kLimitExceeded,
                  "the edits of one commit may rewrite {} MiB of names and attributes; split it",
                  kMaxCopiedBytes / kMiB);
@@ -109,7 +91,8 @@ class Editor {
       if (array && array->spec.shape[array->layout->order_dim] >= steps.stop())
         UPWELL_TRY(Mark(steps, &ArrayEntry::published));
     }
-    for (const auto& growth : GrowthOfLateArrays(state_, catalog_, edited_arrays_))
+    if (IsDeclared()) UPWELL_TRY(datasets_.MarkLateness());
+    for (const auto& growth : GrowthOfLateArrays(state_, catalog_, draft_.edited_arrays()))
       UPWELL_TRY(Resize(growth));
     if (adds_passing_snapshot_ || change_.edits(0).has_take_snapshot()) {
       UPWELL_TRY(CheckSnapshotRoom(catalog_, state_.level, change_.author().user(),
@@ -117,59 +100,33 @@ class Editor {
     }
     if (may_grow_ || drops_)
       UPWELL_TRY(CheckLastingSize(catalog_, state_.level, may_grow_ ? 0 : kDropGraceBytes));
-    for (const ArrayId id : edited_arrays_) {
+    for (const ArrayId id : draft_.edited_arrays()) {
       const auto array = catalog_.Find(id);
       if (!array) continue;
       UPWELL_TRY(CheckSharedDims(catalog_, array->spec, rights_));
       UPWELL_TRY(CheckHoldsSource(*array));
       UPWELL_TRY(CheckPublishedHaveLabels(*array));
     }
-    if (state_.level >= Level::kRelease04) MarkOwnSteps();
-    if (state_.level >= Level::kRelease03 && !restores_) UPWELL_TRY(Expire());
+    UPWELL_LET(expiry, IsDeclared() ? datasets_.Settle(published_)
+                                    : level4::EndChange(draft_, published_, begun_, restores_));
+    UPWELL_TRY(Expire(expiry));
     return std::move(result_);
   }
 
  private:
-  void MarkOwnSteps() {
-    for (const auto& [group, dim] : PartingGroups(*state_.catalog, catalog_, edited_arrays_)) {
-      Attributes attributes = *catalog_.groups.at(group);
-      attributes[OwnStepsKey(dim)] = "true";
-      PutGroup(group, std::move(attributes));
-      for (ArrayEntry& array : PartedArrays(catalog_, group, dim))
-        Put(std::make_shared<const ArrayEntry>(std::move(array)));
-    }
-  }
+  bool IsDeclared() const { return state_.level >= Level::kRelease05; }
 
-  Status UpdateRetention() {
-    for (const auto& [id, steps] : ChangedWindows(*state_.catalog, catalog_, edited_arrays_)) {
-      UPWELL_TRY(Revise(Raw(id), [steps](ArrayEntry& array) {
-        array.retained_steps = steps;
-        return Status();
-      }));
-    }
-    for (const auto& [group, names] : DueCycles(catalog_, begun_)) {
-      Attributes attributes = *catalog_.groups.at(group);
-      attributes[kDueCyclesKey] = names;
-      PutGroup(group, std::move(attributes));
-    }
-    return {};
-  }
-
-  Status Expire() {
-    if (state_.level >= Level::kRelease04) UPWELL_TRY(UpdateRetention());
-    const auto first_kept = FirstKeptSteps(state_.level, catalog_, published_);
-    std::set<std::string> cycles;
-    if (state_.level < Level::kRelease04) cycles = ExpiredCycles(catalog_, begun_);
-    if (first_kept.empty() && cycles.empty()) return {};
+  Status Expire(const Expiry& expiry) {
+    if (expiry.first_kept.empty() && expiry.cycles.empty()) return {};
     result_.before_expiry = catalog_;
     result_.frees_data = true;
-    for (const auto& [id, first] : first_kept) {
-      UPWELL_TRY(Modify(Raw(id), [first](ArrayEntry& array) {
+    for (const auto& [id, first] : expiry.first_kept) {
+      UPWELL_TRY(draft_.Modify(Raw(id), [first](ArrayEntry& array) {
         array.dropped.Add(0, first);
         return Status();
       }));
     }
-    for (const std::string& cycle : cycles) std::ignore = Extract(cycle);  // It may lie in another.
+    for (const std::string& cycle : expiry.cycles) std::ignore = draft_.Delete(cycle);  // It may lie in another.
     return {};
   }
 
@@ -181,7 +138,7 @@ class Editor {
         return CreateGroup(edit.create_group().name(), Decode(edit.create_group().attributes()));
       case pb::Edit::kRemove:
         result_.frees_data = true;
-        return Delete(edit.remove());
+        return draft_.Delete(edit.remove());
       case pb::Edit::kRename:
         return Rename(edit.rename().from(), edit.rename().to());
       case pb::Edit::kSetAttributes:
@@ -199,10 +156,10 @@ class Editor {
       case pb::Edit::kUnpublish:
         return Unpublish(edit.unpublish());
       case pb::Edit::kTake:
-        return Modify(edit.take().array(), [&](ArrayEntry& array) {
+        return draft_.Modify(edit.take().array(), [&](ArrayEntry& array) {
           if (change_.only_empties() && edit.take().start() < edit.take().stop())
             return MarkUnlabelled(array, edit.take());
-          if (edit.take().relabels()) EndName(array.spec.name);
+          if (edit.take().relabels()) draft_.EndName(array.spec.name);
           // Writes that were planned under the old labels must look again. The append that
           // empties a label beforehand is such a write.
           if (edit.take().relabels() && !change_.only_empties()) {
@@ -212,7 +169,7 @@ class Editor {
           return TakeSteps(state_, array, edit.take());
         });
       case pb::Edit::kWatch:
-        return Modify(edit.watch().array(), [&](ArrayEntry& array) {
+        return draft_.Modify(edit.watch().array(), [&](ArrayEntry& array) {
           array.watch_key = edit.watch().key();
           return Status();
         });
@@ -220,8 +177,10 @@ class Editor {
         return CheckUnwritten(edit.expect_unwritten());
       case pb::Edit::kRetain:
         return Retain(edit.retain());
+      case pb::Edit::kDeclare:
+        return datasets_.Declare(edit.declare());
       case pb::Edit::kAttach:
-        return Modify(edit.attach().array(), [&](ArrayEntry& array) {
+        return draft_.Modify(edit.attach().array(), [&](ArrayEntry& array) {
           const std::int64_t stop = array.source ? array.source->stop() : 0;
           UPWELL_TRY(Attach(array, edit.attach()));
           if (state_.level >= Level::kRelease04 && array.source && array.source->stop() > stop)
@@ -233,10 +192,10 @@ class Editor {
       case pb::Edit::kRemoveLayout:
         return RemoveLayout(ArrayId{edit.remove_layout()});
       case pb::Edit::kClaimSteps:
-        return Revise(edit.claim_steps().array(),
+        return draft_.Revise(edit.claim_steps().array(),
                       [&](ArrayEntry& array) { return ClaimSteps(array, edit.claim_steps()); });
       case pb::Edit::kEndClaim:
-        return Revise(edit.end_claim().array(),
+        return draft_.Revise(edit.end_claim().array(),
                       [&](ArrayEntry& array) { return EndClaim(array, edit.end_claim()); });
       case pb::Edit::kTakeSnapshot:
         return TakeSnapshot(edit.take_snapshot());
@@ -259,19 +218,6 @@ class Editor {
         break;
     }
     return Error(Code::kInvalidArgument, "this release does not know one of the edits");
-  }
-
-  void Put(std::shared_ptr<const ArrayEntry> array) {
-    copied_bytes_ += ChargeFor(*array);
-    edited_arrays_.insert(array->id());
-    catalog_.Preserve(array->spec.name, state_.version);
-    catalog_.Put(std::move(array));
-  }
-
-  void PutGroup(const std::string& name, Attributes attributes) {
-    copied_bytes_ += ChargeFor(name, attributes);
-    catalog_.Preserve(name, state_.version);
-    catalog_.PutGroup(name, std::make_shared<const Attributes>(std::move(attributes)));
   }
 
   // Checks that the name is free, and creates the groups above it.
@@ -301,7 +247,7 @@ class Editor {
       if (!is_moved) result_.created = result_.next_array++;
       attributes[kGroupIdKey] = std::to_string(is_moved ? id : result_.created);
     }
-    PutGroup(name, std::move(attributes));
+    draft_.PutGroup(name, std::move(attributes));
     return {};
   }
 
@@ -327,15 +273,18 @@ class Editor {
     UPWELL_TRY(Claim(entry.spec.name));
     NoteGrowth(state_, entry, 0);
     const bool is_told = create.has_late() && state_.level >= Level::kRelease04;
-    entry.steps.late = is_told ? create.late() : JoinsLate(state_, entry, labels_ahead_);
-    UPWELL_TRY(OutdateRestarts(entry));
-    Put(std::make_shared<const ArrayEntry>(std::move(entry)));
+    entry.steps.late = is_told && create.late();
+    if (!IsDeclared()) {
+      if (!is_told) entry.steps.late = level4::JoinsLate(state_, entry, labels_ahead_);
+      UPWELL_TRY(OutdateRestarts(draft_, entry));
+    }
+    draft_.Put(std::make_shared<const ArrayEntry>(std::move(entry)));
     result_.created = id;
     return {};
   }
 
   Status AddLayout(const pb::Edit::AddLayout& edit) {
-    return Revise(edit.array(), [&](ArrayEntry& array) {
+    return draft_.Revise(edit.array(), [&](ArrayEntry& array) {
       const std::uint64_t id = result_.next_array++;
       UPWELL_LET(copy, NewCopyOf(array, edit, ArrayId{id}, ShardOffsetOf(id)));
       if (catalog_.names.contains(copy.spec.name)) {
@@ -347,7 +296,7 @@ class Editor {
       }
       SecondLayout& layout = array.layouts.emplace_back(SecondLayout{.layout = copy.layout});
       layout.unbuilt.Add(0, array.spec.shape[array.layout->order_dim]);
-      Put(std::make_shared<const ArrayEntry>(std::move(copy)));
+      draft_.Put(std::make_shared<const ArrayEntry>(std::move(copy)));
       return Status();
     });
   }
@@ -358,48 +307,15 @@ class Editor {
     result_.frees_data = true;
     catalog_.Preserve(copy->spec.name, state_.version);
     catalog_.Remove(id);
-    NoteDeleted(Raw(id), copy->spec.name);
-    return Revise(Raw(copy->original), [id](ArrayEntry& array) {
+    draft_.NoteDeleted(Raw(id), copy->spec.name);
+    return draft_.Revise(Raw(copy->original), [id](ArrayEntry& array) {
       std::erase_if(array.layouts, [id](const SecondLayout& layout) { return layout.id() == id; });
       return Status();
     });
   }
 
-  Result<Subtree> Extract(const std::string& name) {
-    UPWELL_TRY(CheckName(name));
-    Subtree part = Below(catalog_, name);
-    const bool found = !part.groups.empty() ||
-                       (!part.arrays.empty() && part.arrays.front()->original == ArrayId{});
-    if (!found) return NoSuch("array or group", name);
-    for (const auto& array : part.arrays) {
-      catalog_.Preserve(array->spec.name, state_.version);
-      catalog_.Remove(array->id());
-    }
-    for (const auto& [group, attributes] : part.groups) {
-      catalog_.Preserve(group, state_.version);
-      catalog_.PutGroup(group, nullptr);
-    }
-    EndName(name);
-    return part;
-  }
-
-  Status Delete(const std::string& name) {
-    UPWELL_LET(part, Extract(name));
-    for (const auto& array : part.arrays) NoteDeleted(Raw(array->id()), array->spec.name);
-    for (const auto& [group, attributes] : part.groups) NoteDeleted(GroupIdIn(*attributes), group);
-    return {};
-  }
-
-  void NoteDeleted(std::uint64_t id, const std::string& name) {
-    if (state_.level >= Level::kRelease04) catalog_.NoteDeleted(id, name);
-  }
-
-  void EndName(const std::string& name, EndedNames::Of kind = EndedNames::Of::kArrayOrGroup) {
-    if (state_.level >= Level::kRelease04) catalog_.ended_names.End(kind, name, state_.version);
-  }
-
   Status Rename(const std::string& from, const std::string& to) {
-    UPWELL_LET(part, Extract(from));
+    UPWELL_LET(part, draft_.Extract(from));
     for (const auto& [group, attributes] : part.groups) {
       UPWELL_TRY(CreateGroup(to + group.substr(from.size()), *attributes, /*is_moved=*/true));
     }
@@ -408,57 +324,15 @@ class Editor {
       moved->watch_key = 0;
       if (!moved->published.runs().empty()) begun_.insert(to);
       moved->spec.name = to + array->spec.name.substr(from.size());
-      moved->steps.late = JoinsLate(state_, *moved, labels_ahead_, from);
-      UPWELL_TRY(OutdateRestarts(*moved));
+      if (!IsDeclared()) {
+        moved->steps.late = level4::JoinsLate(state_, *moved, labels_ahead_, from);
+        UPWELL_TRY(OutdateRestarts(draft_, *moved));
+      }
       // A copy's name lies below its array's, which has just been claimed.
       UPWELL_TRY(moved->original == ArrayId{} ? Claim(moved->spec.name)
                                               : CheckName(moved->spec.name));
-      Put(std::move(moved));
+      draft_.Put(std::move(moved));
     }
-    return {};
-  }
-
-  // An append that was planned without the newcomer would leave its cells under another label.
-  Status OutdateRestarts(const ArrayEntry& newcomer) {
-    for (const ArrayId id : RestartingBeside(state_, catalog_, newcomer)) {
-      UPWELL_TRY(Revise(Raw(id), [this](ArrayEntry& array) {
-        array.shape_version = state_.version;
-        return Status();
-      }));
-    }
-    return {};
-  }
-
-  template <typename Change>
-  Status Modify(std::uint64_t id, Change change) {
-    return Revise(id, [&](ArrayEntry& array) {
-      array.watch_key = 0;
-      return change(array);
-    });
-  }
-
-  // Leaves a watch in place. The copies for the array's layouts follow its shape and its drops.
-  template <typename Change>
-  Status Revise(std::uint64_t id, Change change) {
-    const auto present = catalog_.Find(ArrayId{id});
-    if (!present) return NoSuchArray(ArrayId{id});
-    if (present->original != ArrayId{}) return BelongsToLayout(*present);
-    auto entry = std::make_shared<ArrayEntry>(*present);
-    UPWELL_TRY(change(*entry));
-    TidyLayouts(*entry);
-    for (const SecondLayout& layout : entry->layouts) {
-      auto copy = std::make_shared<ArrayEntry>(*catalog_.Find(layout.id()));
-      if (copy->shape_version == entry->shape_version && copy->spec.shape == entry->spec.shape &&
-          copy->dropped.runs() == entry->dropped.runs()) {
-        continue;
-      }
-      copy->spec.shape = entry->spec.shape;
-      copy->shape_version = entry->shape_version;
-      copy->dropped = entry->dropped;
-      UPWELL_TRY(CheckSpec(copy->spec));
-      Put(std::move(copy));
-    }
-    Put(std::move(entry));
     return {};
   }
 
@@ -471,11 +345,11 @@ class Editor {
       return CheckAttributes(attributes);
     };
     if (edit.array() != 0) {
-      return Modify(edit.array(), [&](ArrayEntry& array) {
+      return draft_.Modify(edit.array(), [&](ArrayEntry& array) {
         Attributes attributes = array.attributes.Unpack();
         UPWELL_TRY(update(attributes));
         array.attributes = PackedAttributes(attributes);
-        if (ChangesMeaning(*catalog_.Find(array.id()), array)) EndName(array.spec.name);
+        if (ChangesMeaning(*catalog_.Find(array.id()), array)) draft_.EndName(array.spec.name);
         return Status();
       });
     }
@@ -485,12 +359,12 @@ class Editor {
     const std::uint64_t id = TakeId(attributes);
     UPWELL_TRY(update(attributes));
     if (id != 0) attributes[kGroupIdKey] = std::to_string(id);
-    PutGroup(edit.group(), std::move(attributes));
+    draft_.PutGroup(edit.group(), std::move(attributes));
     return {};
   }
 
   Status Resize(const pb::Edit::Resize& edit) {
-    return Modify(edit.array(), [&](ArrayEntry& array) {
+    return draft_.Modify(edit.array(), [&](ArrayEntry& array) {
       ArraySpec& spec = array.spec;
       if (edit.shape_size() != std::ssize(spec.shape)) {
         return Error(Code::kInvalidArgument, "array '{}' has {} dimensions, not {}", spec.name,
@@ -517,7 +391,7 @@ class Editor {
   }
 
   Status Mark(const pb::Edit::Steps& steps, RangeSet ArrayEntry::* set) {
-    return Modify(steps.array(), [&](ArrayEntry& array) {
+    return draft_.Modify(steps.array(), [&](ArrayEntry& array) {
       const std::int64_t length = array.spec.shape[array.layout->order_dim];
       if (steps.start() < 0 || steps.start() > steps.stop() || steps.stop() > length) {
         return Error(Code::kOutOfRange, "array '{}': steps {}:{} are outside '{}', which has {}",
@@ -545,7 +419,7 @@ class Editor {
 
   Status Unpublish(const pb::Edit::Steps& steps) {
     if (steps.start() < 0) return Error(Code::kOutOfRange, "no array has a step {}", steps.start());
-    return Modify(steps.array(), [&](ArrayEntry& array) {
+    return draft_.Modify(steps.array(), [&](ArrayEntry& array) {
       if (array.settled_steps) array.settled_steps = FirstUnleasedStep(array);
       WithdrawSteps(state_, array, steps.start());
       return Status();
@@ -555,7 +429,7 @@ class Editor {
   Status Retain(const pb::Edit::Retain& edit) {
     if (edit.steps() < 0)
       return Error(Code::kInvalidArgument, "cannot keep {} steps", edit.steps());
-    return Modify(edit.array(), [&](ArrayEntry& array) {
+    return draft_.Modify(edit.array(), [&](ArrayEntry& array) {
       array.retained_steps = edit.steps();
       DropUnretained(array);
       return Status();
@@ -593,7 +467,7 @@ class Editor {
                            .release_key = edit.release_key()};
     if (state_.level < Level::kRelease02) {
       snapshot.copy = CopyOf(target);
-      copied_bytes_ += snapshot.copy->charge_bytes();
+      snapshot_bytes_ += snapshot.copy->charge_bytes();
     } else if (change_.edits_size() == 1) {
       snapshot.subject = target;
     } else {
@@ -607,8 +481,8 @@ class Editor {
   std::shared_ptr<const Catalog> CopyOf(const std::string& name) const {
     const Subtree tree = Below(catalog_, name);
     auto copy = std::make_shared<Catalog>();
-    for (const auto& array : tree.arrays) copy->Put(array);
-    for (const auto& [group, attributes] : tree.groups) copy->PutGroup(group, attributes);
+    for (const auto& array : tree.arrays) copy->draft_.Put(array);
+    for (const auto& [group, attributes] : tree.groups) copy->draft_.PutGroup(group, attributes);
     return copy;
   }
 
@@ -624,7 +498,7 @@ class Editor {
     if (snapshot == catalog_.snapshots.end()) return NoSuch("snapshot", name);
     if (change_.by_reader() && snapshot->second->lasting) return Rights::ToRead().CheckWrite(name);
     result_.frees_data = true;
-    if (snapshot->second->lasting) EndName(name, EndedNames::Of::kSnapshot);
+    if (snapshot->second->lasting) draft_.EndName(name, EndedNames::Of::kSnapshot);
     catalog_.PutSnapshot(name, nullptr);
     return {};
   }
@@ -634,12 +508,13 @@ class Editor {
   const Rights& rights_;
   EditedCatalog result_;
   Catalog& catalog_;
+  CatalogDraft draft_{state_, catalog_};
+  DatasetEditor datasets_{draft_, rights_};
   std::vector<pb::Edit::Steps> awaiting_growth_;
-  std::set<ArrayId> edited_arrays_;
   std::set<ArrayId> published_;
-  std::set<std::string> begun_;  // As `ExpiredCycles` takes them.
-  LabelsAhead labels_ahead_;
-  std::int64_t copied_bytes_ = 0;
+  std::set<std::string> begun_;  // As `level4::EndChange` takes them.
+  level4::LabelsAhead labels_ahead_;
+  std::int64_t snapshot_bytes_ = 0;
   bool may_grow_ = false;
   bool drops_ = false;
   bool restores_ = false;
@@ -707,7 +582,7 @@ bool EditsCatalog(const pb::Change& change) {
 
 bool MayVisitCatalog(const pb::Change& change) {
   return std::ranges::any_of(
-      change.edits(), [](const pb::Edit& edit) { return edit.has_remove() || edit.has_rename(); });
+      change.edits(), [](const pb::Edit& edit) { return edit.has_remove() || edit.has_rename() || edit.has_declare(); });
 }
 
 Status CheckShape(Level level, const Catalog& catalog, const pb::Edit::ExpectShape& expected) {

@@ -95,6 +95,8 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   EncodeRuns(entry.steps.passed_over, out->mutable_passed_over());
   EncodeRuns(entry.steps.rewritten, out->mutable_rewritten());
   out->set_restarts(entry.steps.restarts);
+  out->set_window_group(entry.window_group);
+  out->set_own_window(entry.own_window);
   out->set_late(entry.steps.late);
   EncodeRuns(entry.steps.unlabelled, out->mutable_unlabelled());
   for (const auto& [from, version] : entry.steps.withdrawals) {
@@ -216,7 +218,9 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                 .restarts = entry.restarts(),
                 .late = entry.late(),
                 .unlabelled = DecodeRuns(entry.unlabelled()),
-                .withdrawals = std::move(withdrawals)}};
+                .withdrawals = std::move(withdrawals)},
+.window_group = entry.window_group(),
+.own_window = entry.own_window()};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "log/layout_rules.h"
+#include "log/level4/conversion.h"
 #include "log/membership.h"
 #include "log/references.h"
 #include "log/state.h"
@@ -50,11 +51,13 @@ Level NextLevel(const LogState& state) {
 }
 
 void RaiseLevel(LogState& state, Level level) {
-  if (std::exchange(state.level, level) < Level::kRelease04 && level >= Level::kRelease04) {
+  const Level old = std::exchange(state.level, level);
+  if (old < Level::kRelease04 && level >= Level::kRelease04) {
     for (const auto& [id, node] : state.nodes) SkipArrayIds(state, node.registration);
     GiveGroupsIds(state);
     UncoverAllAttached(state);
   }
+  if (old < Level::kRelease05 && level >= Level::kRelease05) level4::ConvertCatalog(state);
 }
 
 Status CheckKindExists(const pb::Record& record, Level level) {

@@ -27,7 +27,7 @@ Status Malformed() { return {Code::kInvalidArgument, "the prepared parts are mal
 // Whether it only sets what a later edit may set otherwise.
 bool Overwrites(const pb::Edit& edit) {
   return edit.has_set_attributes() || edit.has_publish() || edit.has_unpublish() ||
-         edit.has_take() || edit.has_retain() || edit.has_watch();
+         edit.has_take() || edit.has_retain() || edit.has_watch() || edit.has_declare();
 }
 
 // The names that it takes or frees.

@@ -1,15 +1,11 @@
 #include "log/step_rules.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-#include <absl/strings/strip.h>
-
 #include <algorithm>
 
 #include "base/limits.h"
 #include "base/status.h"
 #include "log/catalog_rules.h"
-#include "log/own_steps.h"
+#include "log/cover.h"
 
 namespace upwell {
 namespace {
@@ -58,61 +54,6 @@ void Reinstate(const LogState& state, ArrayEntry& array, std::int64_t start, std
   NoteRestart(state, array);
 }
 
-bool OnlyLabelsRun(const Catalog& catalog, const std::string& group, const std::string& dim,
-                   LabelsAhead& known) {
-  const auto [answer, is_new] = known.try_emplace({group, dim});
-  if (!is_new) return answer->second;
-  std::vector<std::shared_ptr<const ArrayEntry>> running;
-  catalog.ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
-    if (entry.array && entry.array->spec.order == dim && IsVariableOfGroup(*entry.array) &&
-        (entry.array->withdrawn_from || !entry.array->published.runs().empty())) {
-      running.push_back(entry.array);
-    }
-    return true;
-  });
-  return answer->second = AreAllLabels(catalog, running);
-}
-
-// A tree's root may hold nothing but the times. If they grow, they were not stored ahead.
-bool RunsInInnerGroups(const Catalog& catalog, const std::string& group, const std::string& dim,
-                       LabelsAhead& known) {
-  const ArrayId* coordinate = catalog.names.Get(group + "/" + dim);
-  if (coordinate == nullptr || catalog.Find(*coordinate)->first_grown == Version{}) return false;
-  const auto [is_ahead, is_new] = known.try_emplace({group + "/", dim});
-  if (!is_new) return !is_ahead->second;
-  const auto steps_in = [&](const std::string& inner) { return StepsIn(catalog, inner, dim); };
-  is_ahead->second = catalog.ForEachBelow(group, nullptr, std::nullopt, [&](const NamedEntry& one) {
-    const std::optional<std::int64_t> length = catalog.LengthIn(one.name, dim);
-    return !one.group || one.name == group || !length ||
-           !catalog.IsRunning(one.name, dim, *length) ||
-           !SharesSteps(one.name + "/" + dim, *length, group, steps_in) ||
-           OnlyLabelsRun(catalog, one.name, dim, known);
-  });
-  return !is_ahead->second;
-}
-
-// A mask's rows are published too, so only time counts of the dimensions that do not order it.
-bool SharesRunningSteps(const Catalog& catalog, const std::string& group, const ArraySpec& spec,
-                        LabelsAhead& known) {
-  for (std::size_t axis = 0; axis < spec.dims.size(); ++axis) {
-    const std::string& dim = spec.dims[axis];
-    if (dim != spec.order && !absl::StrContains(absl::AsciiStrToLower(dim), "time")) continue;
-    if ((catalog.IsRunning(group, dim, spec.shape[axis]) &&
-         !OnlyLabelsRun(catalog, group, dim, known)) ||
-        (catalog.LengthIn(group, dim) == spec.shape[axis] &&
-         RunsInInnerGroups(catalog, group, dim, known))) {
-      return true;
-    }
-  }
-  return false;
-}
-
-// 0.3.0's restore makes and publishes one array after another there, and says nothing of lateness.
-bool IsBeingRestored(absl::string_view name) {
-  return absl::ConsumePrefix(&name, "restoring-") &&
-         name.find_first_not_of("0123456789abcdef") == 8 && name[8] == '/';
-}
-
 // The withdrawn steps that nothing has been written to since.
 RangeSet StaleSteps(const ArrayEntry& array) {
   RangeSet stale = WithdrawnSteps(array);
@@ -158,11 +99,29 @@ bool IsNews(const ArrayEntry& array, const Range& steps) {
          (withdrawn && !marks.rewritten.Covers(all.start, all.stop));
 }
 
+// The groups whose late arrays are to grow as this one has, unless its run has been `seen`.
+std::vector<std::string> GroupsThatFollow(const LogState& state, const Catalog& catalog,
+                                          const ArrayEntry& grown,
+                                          std::set<std::pair<std::string, std::string>>& seen) {
+  const std::string group = ParentOf(grown.spec.name);
+  const std::string& dim = grown.spec.order;
+  if (!IsVariableOfGroup(grown)) return {};
+  if (state.level < Level::kRelease05) {
+    if (!catalog.DisagreesWithGroup(grown.spec) || !seen.emplace(group, dim).second) return {};
+    return {group};
+  }
+  const CatalogTree tree(catalog);
+  const std::string holder = tree.RunOf(group, dim);
+  if (!seen.emplace(holder, dim).second) return {};
+  return tree.GroupsOfRun(holder, dim);
+}
+
 template <typename Change>
 void Restate(LogState& state, const ArrayEntry& old, Change change) {
   auto array = std::make_shared<ArrayEntry>(old);
   change(*array);
   Catalog catalog = *state.catalog;
+  if (state.level >= Level::kRelease05) catalog.Preserve(array->spec.name, state.version);
   catalog.Put(std::move(array));
   state.catalog = std::make_shared<const Catalog>(std::move(catalog));
 }
@@ -262,41 +221,30 @@ bool AreAllLabels(const Catalog& catalog,
   });
 }
 
-bool JoinsLate(const LogState& state, const ArrayEntry& array, LabelsAhead& known,
-               const std::string& moved_from) {
-  if (!KeepsMarks(state) || !IsVariableOfGroup(array)) return false;
-  if (moved_from.empty() && IsBeingRestored(array.spec.name)) return false;
-  const Catalog& before = *state.catalog;
-  // A variable that is replaced, or renamed within its group, stays what it was.
-  if (const ArrayId* replaced = before.names.Get(array.spec.name);
-      replaced != nullptr && !before.groups.contains(moved_from)) {
-    return before.Find(*replaced)->steps.late;
-  }
-  if (!moved_from.empty() && ParentOf(moved_from) == ParentOf(array.spec.name) &&
-      !before.groups.contains(moved_from)) {
-    return array.steps.late;
-  }
-  const bool with_group = before.groups.contains(moved_from);
-  const auto old = before.Find(array.id());
-  // The groups that it has moved with are not joined.
-  std::string group = ParentOf(array.spec.name);
-  if (with_group && old) {
-    const std::size_t below = old->spec.name.size() - moved_from.size();
-    group = ParentOf(array.spec.name.substr(0, array.spec.name.size() - below));
-  }
-  for (; !group.empty(); group = ParentOf(group)) {
-    if (SharesRunningSteps(before, group, array.spec, known)) return true;
-    if (StepsIn(before, group, array.spec.order).is_marked) break;
-  }
-  return with_group && array.steps.late;
+bool OnlyLabelsRun(const Catalog& catalog, const std::string& group, const std::string& dim) {
+  std::vector<std::shared_ptr<const ArrayEntry>> running;
+  catalog.ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
+    if (entry.array && entry.array->spec.order == dim && IsVariableOfGroup(*entry.array) &&
+        (entry.array->withdrawn_from || !entry.array->published.runs().empty())) {
+      running.push_back(entry.array);
+    }
+    return true;
+  });
+  return AreAllLabels(catalog, running);
 }
 
-std::vector<ArrayId> RestartingBeside(const LogState& state, const Catalog& catalog,
-                                      const ArrayEntry& newcomer) {
-  std::vector<ArrayId> found;
-  if (!KeepsMarks(state) || !newcomer.steps.late) return found;
+RangeSet PublishedByAll(const std::vector<std::shared_ptr<const ArrayEntry>>& arrays) {
+  RangeSet common;
+  common.Add(0, kMaxExtent);
+  for (const auto& array : arrays) common.Intersect(array->published);
+  return common;
+}
+
+Status OutdateRestarts(CatalogDraft& draft, const ArrayEntry& newcomer) {
+  if (!KeepsMarks(draft.state()) || !newcomer.steps.late) return {};
+  std::vector<ArrayId> found;  // One of each group around it that has withdrawn some of its steps.
   for (std::string group = ParentOf(newcomer.spec.name); !group.empty(); group = ParentOf(group)) {
-    catalog.ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
+    draft.now().ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
       if (!entry.array || entry.array->original != ArrayId{} ||
           std::ranges::count(newcomer.spec.dims, entry.array->spec.order) == 0 ||
           WithdrawnSteps(*entry.array).runs().empty()) {
@@ -306,7 +254,13 @@ std::vector<ArrayId> RestartingBeside(const LogState& state, const Catalog& cata
       return false;
     });
   }
-  return found;
+  for (const ArrayId id : found) {
+    UPWELL_TRY(draft.Revise(Raw(id), [&draft](ArrayEntry& array) {
+      array.shape_version = draft.state().version;
+      return Status();
+    }));
+  }
+  return {};
 }
 
 std::int64_t UntouchedSteps(const RangeSet& unwritten, const RangeSet& rewritten,
@@ -321,23 +275,23 @@ std::vector<pb::Edit::Resize> GrowthOfLateArrays(const LogState& state, const Ca
   for (const ArrayId id : edited) {
     const auto array = catalog.Find(id);
     const auto before = state.catalog->Find(id);
-    if (!KeepsMarks(state) || !array || !before || !IsVariableOfGroup(*array) ||
-        array->steps.late || StepCount(*array) == StepCount(*before) ||
-        !catalog.DisagreesWithGroup(array->spec) ||
-        !seen.emplace(ParentOf(array->spec.name), array->spec.order).second) {
+    if (!KeepsMarks(state) || !array || !before || array->steps.late ||
+        StepCount(*array) == StepCount(*before)) {
       continue;
     }
-    catalog.ForEachBelow(ParentOf(array->spec.name), nullptr, 1, [&](const NamedEntry& entry) {
-      if (!entry.array || !entry.array->steps.late) return true;
-      const ArraySpec& spec = entry.array->spec;
-      const auto axis = std::ranges::find(spec.dims, array->spec.order) - spec.dims.begin();
-      if (axis == std::ssize(spec.dims) || spec.shape[axis] != StepCount(*before)) return true;
-      pb::Edit::Resize& resize = growth.emplace_back();
-      resize.set_array(Raw(entry.array->id()));
-      resize.mutable_shape()->Resize(entry.array->layout->rank, -1);
-      resize.set_shape(static_cast<int>(axis), StepCount(*array));
-      return true;
-    });
+    for (const std::string& group : GroupsThatFollow(state, catalog, *array, seen)) {
+      catalog.ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
+        if (!entry.array || !entry.array->steps.late) return true;
+        const ArraySpec& spec = entry.array->spec;
+        const auto axis = std::ranges::find(spec.dims, array->spec.order) - spec.dims.begin();
+        if (axis == std::ssize(spec.dims) || spec.shape[axis] != StepCount(*before)) return true;
+        pb::Edit::Resize& resize = growth.emplace_back();
+        resize.set_array(Raw(entry.array->id()));
+        resize.mutable_shape()->Resize(entry.array->layout->rank, -1);
+        resize.set_shape(static_cast<int>(axis), StepCount(*array));
+        return true;
+      });
+    }
   }
   return growth;
 }

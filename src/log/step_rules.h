@@ -6,6 +6,7 @@
 #include <set>
 
 #include "grid/labels.h"
+#include "log/catalog_draft.h"
 #include "log/commit_rules.h"
 #include "log/state.h"
 
@@ -28,23 +29,19 @@ DatasetSpec DatasetIn(const Catalog& catalog, const std::string& group);
 bool AreAllLabels(const Catalog& catalog,
                   const std::vector<std::shared_ptr<const ArrayEntry>>& arrays);
 
-// By group and dimension, whether only labels had been published before a commit.
-using LabelsAhead = std::map<std::pair<std::string, std::string>, bool>;
+// Whether nothing but labels has published or withdrawn a step directly in the group.
+bool OnlyLabelsRun(const Catalog& catalog, const std::string& group, const std::string& dim);
+RangeSet PublishedByAll(const std::vector<std::shared_ptr<const ArrayEntry>>& arrays);
 
-// Whether an array is late if the edit that `state` is applying gives it its name. It has been
-// created, or with `moved_from` renamed, alone or with that group.
-bool JoinsLate(const LogState& state, const ArrayEntry& array, LabelsAhead& known,
-               const std::string& moved_from = "");
-
-// For a late array, one array of each group around it that has withdrawn some of its steps.
-std::vector<ArrayId> RestartingBeside(const LogState& state, const Catalog& catalog,
-                                      const ArrayEntry& newcomer);
+// Has an append that was planned without a late newcomer refused, since it would leave that array's
+// cells under another label.
+Status OutdateRestarts(CatalogDraft& draft, const ArrayEntry& newcomer);
 
 // See `edit::ExpectShape::untouched`.
 std::int64_t UntouchedSteps(const RangeSet& unwritten, const RangeSet& rewritten,
                             const Range& steps);
 
-// The edits by which late arrays keep up with the `edited` ones of their groups.
+// The edits by which late arrays keep up with the `edited` ones of their runs.
 std::vector<pb::Edit::Resize> GrowthOfLateArrays(const LogState& state, const Catalog& catalog,
                                                  const std::set<ArrayId>& edited);
 

@@ -1,54 +1,56 @@
-// Retention: which steps a commit frees because it has published newer ones, which arrays a
-// group's window covers, and when a cycle begins.
+// From level 5 on: which arrays have a group's window, and which steps a window frees.
 #pragma once
 
 #include <map>
 #include <set>
+#include <string>
 
-#include "base/release.h"
-#include "log/catalog.h"
+#include "log/catalog_draft.h"
+#include "log/cover.h"
 
 namespace upwell {
 
-// Attributes of a group. The first makes the windows of the arrays below it move together, up to
-// the newest step that all of them have published. The second says how many cycles it keeps. The
-// log sets the third to the names of the cycles that have just begun, with "/" between them.
-inline const std::string kSharedWindowKey = "upwell:shared_window";
-inline const std::string kRetainedCyclesKey = "upwell:retained_cycles";
-inline const std::string kDueCyclesKey = "upwell:due_cycles";
-// Marks a group or an array that was restored, and so is no cycle. The commit that sets it expires
-// nothing, and brings nothing under a window.
-inline const std::string kKeptKey = "upwell:kept";
+// The nearest group above the array that has `kSharedWindowKey`. Empty if there is none.
+std::string WindowGroupOf(const Catalog& catalog, const std::string& array);
 
-// The value of `kSharedWindowKey`. 0.3.0 wrote "true", which covers nothing that joins later.
-std::string SharedWindow(std::int64_t steps, const std::string& dim);
+// Works out the window that an array is to have unless it has its own. The catalog's declarations
+// and labels must not change while it lives.
+class WindowFinder {
+ public:
+  struct Window {
+    std::int64_t steps = 0;
+    std::uint64_t group = 0;
+  };
 
-// The nearest group that has a shared window, or else the array itself.
-std::string WindowOwner(const Catalog& catalog, const std::string& array);
+  explicit WindowFinder(const Catalog& catalog) : catalog_(catalog) {}
 
-// The new `retained_steps` of the arrays that a commit has brought under a group's window or taken
-// from under it. It has made, renamed or changed those that are `edited`.
-std::map<ArrayId, std::int64_t> ChangedWindows(const Catalog& before, const Catalog& after,
-                                               const std::set<ArrayId>& edited);
+  Window For(const ArrayEntry& array);
+  bool IsLabel(const ArrayEntry& array);
 
-// For each array whose window follows one of `published`, the first step that it keeps.
-std::map<ArrayId, std::int64_t> FirstKeptSteps(Level level, const Catalog& catalog,
-                                               const std::set<ArrayId>& published);
+ private:
+  using GroupAndDim = std::pair<std::string, std::string>;
 
-// Zero if a group with these attributes keeps all.
-std::int64_t RetainedCycles(const Attributes& attributes);
+  const Catalog& catalog_;
+  const CatalogTree tree_{catalog_};
+  Cover cover_{tree_};
+  std::map<GroupAndDim, Window> windows_;
+  std::map<GroupAndDim, std::set<std::string>> labels_;
+};
 
-// Cycles are children of one group whose names differ only in their numbers. This gives the name
-// with a zero for each number.
-std::string CyclePattern(const std::string& child);
+// Takes the array's number of steps to end where those of the nearest group's window do, as all did
+// at level 4.
+void ShareNearestWindow(const Catalog& catalog, ArrayEntry& array);
 
-// By group, the value of `kDueCyclesKey`. `begun` are names that have just got their first
-// published step. See api/cycles.h for what follows.
-std::map<std::string, std::string> DueCycles(const Catalog& catalog,
-                                             const std::set<std::string>& begun);
+// Keeps a group or an array that has been restored out of any window above it.
+Status KeepRestored(CatalogDraft& draft, const std::string& name);
 
-// Only at level 3, where the highest numbers count as the newest: the cycles that make way for
-// `begun`. Only a cycle that has published a step counts as kept.
-std::set<std::string> ExpiredCycles(const Catalog& catalog, const std::set<std::string>& begun);
+// Gives and takes windows, after a change's edits. The `retaining` groups have declared one, and
+// the members or runs below the `regrouped` ones have changed.
+Status AssignWindows(CatalogDraft& draft, const std::set<std::string>& retaining,
+                     const std::set<std::string>& regrouped);
+
+// For each array that shares a window with one of `moved`, the first step that it keeps.
+std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,
+                                               const std::set<ArrayId>& moved);
 
 }  // namespace upwell

@@ -10,11 +10,9 @@
 #include <string>
 
 #include "log/catalog.h"
+#include "log/declarations.h"
 
-namespace upwell {
-
-// The attribute that marks a group. What lies below it shares that group's steps.
-inline std::string OwnStepsKey(const std::string& dim) { return "upwell:own_steps:" + dim; }
+namespace upwell::level4 {
 
 // What a listing or a catalog says of one group and one dimension.
 struct StepsInGroup {
@@ -43,4 +41,4 @@ std::set<std::pair<std::string, std::string>> PartingGroups(const Catalog& befor
 std::vector<ArrayEntry> PartedArrays(const Catalog& catalog, const std::string& group,
                                      const std::string& dim);
 
-}  // namespace upwell
+}  // namespace upwell::level4

@@ -1,12 +1,12 @@
-#include "log/own_steps.h"
+#include "log/level4/own_steps.h"
 
 #include <algorithm>
 
 #include "log/catalog_rules.h"
 #include "log/references.h"
-#include "log/windows.h"
+#include "log/level4/windows.h"
 
-namespace upwell {
+namespace upwell::level4 {
 namespace {
 
 // Empty if there is none.
@@ -110,4 +110,4 @@ std::vector<ArrayEntry> PartedArrays(const Catalog& catalog, const std::string& 
   return parted;
 }
 
-}  // namespace upwell
+}  // namespace upwell::level4

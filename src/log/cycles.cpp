@@ -1,0 +1,291 @@
+#include "log/cycles.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/limits.h"
+#include "base/status.h"
+#include "grid/labels.h"
+#include "log/catalog_rules.h"
+#include "log/cover.h"
+#include "log/declarations.h"
+#include "log/name_patterns.h"
+#include "log/step_rules.h"
+
+namespace upwell {
+namespace {
+
+using Variables = std::vector<std::shared_ptr<const ArrayEntry>>;
+
+// The values of `kFinishedKey`.
+const std::string kFinishedByCall = "by a call";
+const std::string kFinishedBySteps = "by its steps";
+
+std::string ChildName(const std::string& name) { return name.substr(name.rfind('/') + 1); }
+
+// Of a group or an array. None if there is neither.
+Attributes AttributesOfChild(const Catalog& catalog, const std::string& name) {
+  if (const auto* group = catalog.groups.Get(name)) return **group;
+  const ArrayId* array = catalog.names.Get(name);
+  return array != nullptr ? catalog.Find(*array)->attributes.Unpack() : Attributes();
+}
+
+// Empty unless it is finished.
+std::string FinishOf(const Catalog& catalog, const std::string& cycle) {
+  const auto* group = catalog.groups.Get(cycle);
+  if (group == nullptr) return AttributesOfChild(catalog, cycle)[kFinishedKey];
+  return (*group)->contains(kFinishedKey) ? (*group)->at(kFinishedKey) : "";
+}
+
+Status SetFinish(CatalogDraft& draft, const std::string& cycle, const std::string& finish) {
+  const ArrayId* array = draft.now().names.Get(cycle);
+  if (array == nullptr) {
+    draft.SetInGroup(cycle, kFinishedKey, finish.empty() ? std::nullopt : std::optional(finish));
+    return {};
+  }
+  return draft.Revise(Raw(*array), [&finish](ArrayEntry& entry) {
+    Attributes attributes = entry.attributes.Unpack();
+    attributes.erase(kFinishedKey);
+    if (!finish.empty()) attributes[kFinishedKey] = finish;
+    entry.attributes = PackedAttributes(attributes);
+    return Status();
+  });
+}
+
+// The rule by which the name is a cycle, if it is one.
+std::optional<CycleRule> RuleOver(const Catalog& catalog, const std::string& name) {
+  const auto* parent = catalog.groups.Get(ParentOf(name));
+  if (parent == nullptr || !(*parent)->contains(kCyclesKey)) return std::nullopt;
+  if (!catalog.groups.contains(name) && !catalog.names.contains(name)) return std::nullopt;
+  auto rule = DeclarationsIn(**parent).cycles;
+  return rule && OrderOfCycle(ChildName(name), rule->format) ? rule : std::nullopt;
+}
+
+std::vector<std::string> ChildrenOf(const Catalog& catalog, const std::string& group) {
+  std::vector<std::string> children;
+  catalog.ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
+    if (entry.name != group) children.push_back(entry.name);
+    return true;
+  });
+  return children;
+}
+
+// The arrays of the group that `GroupSteps::published` would go by.
+Variables VariablesIn(const Catalog& catalog, const std::string& group, const std::string& dim) {
+  const std::set<std::string> labels = StepLabels(DatasetIn(catalog, group), dim);
+  Variables variables;
+  catalog.ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
+    if (entry.array && IsVariableOfGroup(*entry.array) && entry.array->spec.order == dim &&
+        !labels.contains(entry.name)) {
+      variables.push_back(entry.array);
+    }
+    return true;
+  });
+  return variables;
+}
+
+// By the group whose calls cover them. "" has those of the cycle's own run.
+std::map<std::string, Variables> DecidingVariables(const Catalog& catalog, const std::string& cycle,
+                                                   Cover& cover) {
+  const CatalogTree tree(catalog);
+  const std::string dim = cover.StepsDimOf(cycle);
+  std::vector<std::string> groups = tree.GroupsBelow(cycle);
+  groups.push_back(cycle);
+  std::map<std::string, Variables> variables;
+  std::set<std::string> led_runs;
+  for (const std::string& group : groups) {
+    if (!cover.CoverersOf(group, dim).contains(cycle)) continue;
+    variables[group] = VariablesIn(catalog, group, dim);
+    if (std::ranges::any_of(variables[group], [](const auto& one) { return !one->steps.late; }))
+      led_runs.insert(tree.RunOf(group, dim));
+  }
+  std::map<std::string, Variables> deciding;
+  for (auto& [group, own] : variables) {
+    const std::string run = tree.RunOf(group, dim);
+    if (led_runs.contains(run)) std::erase_if(own, [](const auto& one) { return one->steps.late; });
+    std::set<std::string> coverers = cover.CoverersOf(group, dim);
+    coverers.erase(cycle);
+    if (group == cycle || run == cycle) coverers.insert("");
+    for (const std::string& coverer : coverers)
+      std::ranges::copy(own, std::back_inserter(deciding[coverer]));
+  }
+  return deciding;
+}
+
+bool HasAllSteps(const Catalog& catalog, const std::string& cycle, const CycleRule& rule) {
+  if (rule.steps == 0) return false;
+  const auto has_steps = [&rule](const Variables& variables) {
+    return PublishedByAll(variables).CountIn(0, kMaxExtent) >= rule.steps;
+  };
+  if (const ArrayId* array = catalog.names.Get(cycle))
+    return rule.count == 0 && has_steps({catalog.Find(*array)});
+  const CatalogTree tree(catalog);
+  Cover cover(tree);
+  std::map<std::string, Variables> deciding = DecidingVariables(catalog, cycle, cover);
+  // Coordinates may be stored ahead of the run.
+  std::erase_if(deciding, [&](const auto& one) { return AreAllLabels(catalog, one.second); });
+  const auto is_done = [&](const std::string& group) {
+    return deciding.contains(group) && has_steps(deciding.at(group));
+  };
+  const std::vector<std::string> counted = cover.CycleMembersOf(cycle);
+  if (deciding.contains("") ? !is_done("") : rule.count == 0) return false;
+  const auto holds_up = [&](const std::string& member) {
+    return !std::ranges::binary_search(counted, member) && deciding.contains(member) &&
+           !is_done(member);
+  };
+  return std::ranges::count_if(counted, is_done) >= rule.count &&
+         std::ranges::none_of(cover.MembersOf(cycle), holds_up);
+}
+
+// Those for which the change may have settled whether they have all their steps. Most commits
+// publish one step of a cycle that is far from it, and must not walk the cycle.
+std::map<std::string, CycleRule> CyclesToJudge(const CatalogDraft& draft,
+                                               const std::set<std::string>& declaring) {
+  const Catalog& catalog = draft.now();
+  std::map<std::string, CycleRule> cycles;
+  const auto add_around = [&](std::string name, const ArrayEntry* array) {
+    for (; !name.empty(); name = ParentOf(name)) {
+      const auto rule = cycles.contains(name) ? std::nullopt : RuleOver(catalog, name);
+      if (!rule) continue;
+      const bool stays = array != nullptr && array->spec.name != name &&
+                         (array->published.CountIn(0, kMaxExtent) >= rule->steps) !=
+                             FinishOf(catalog, name).empty();
+      if (!stays) cycles.emplace(name, *rule);
+    }
+  };
+  for (const std::string& group : draft.edited_groups()) add_around(group, nullptr);
+  for (const std::string& name : draft.extracted()) add_around(ParentOf(name), nullptr);
+  for (const auto& array : draft.EditedArrays()) add_around(array->spec.name, array.get());
+  for (const std::string& group : declaring) {
+    for (const std::string& child : ChildrenOf(catalog, group)) add_around(child, nullptr);
+  }
+  return cycles;
+}
+
+void AddCycle(const std::string& name, const Attributes& attributes, const CycleRule& rule,
+              std::vector<CycleInfo>& cycles) {
+  auto order = OrderOfCycle(ChildName(name), rule.format);
+  if (!order) return;
+  const bool restored = attributes.contains(kKeptKey);
+  cycles.push_back(
+      {ChildName(name), *std::move(order), attributes.contains(kFinishedKey), restored, restored});
+}
+
+void SortOldestFirst(std::vector<CycleInfo>& cycles) {
+  std::ranges::sort(cycles, {}, [](const CycleInfo& one) { return std::tie(one.order, one.name); });
+}
+
+bool HoldsRestored(const Catalog& catalog, const std::string& cycle) {
+  return !catalog.ForEachBelow(cycle, nullptr, std::nullopt, [](const NamedEntry& entry) {
+    return !(entry.group ? entry.group->contains(kKeptKey)
+                         : entry.array->attributes.Unpack().contains(kKeptKey));
+  });
+}
+
+}  // namespace
+
+Status FinishCycle(CatalogDraft& draft, const std::string& name) {
+  const Catalog& catalog = draft.now();
+  if (!catalog.groups.contains(name) && !catalog.names.contains(name))
+    return NoSuch("array or group", name);
+  if (RuleOver(catalog, name)) return SetFinish(draft, name, kFinishedByCall);
+  return Error(Code::kInvalidArgument,
+               "'{}' is no cycle, so it cannot be finished; its name must fit the format that "
+               "set_cycles has given the group above it",
+               name);
+}
+
+Status UnfinishCycles(CatalogDraft& draft, const std::string& array) {
+  for (std::string name = array; !name.empty(); name = ParentOf(name)) {
+    const bool is_group = name != array;
+    if ((is_group || RuleOver(draft.now(), name)) && !FinishOf(draft.now(), name).empty())
+      UPWELL_TRY(SetFinish(draft, name, ""));
+  }
+  return {};
+}
+
+std::set<std::string> GiveCyclesMembers(CatalogDraft& draft,
+                                        const std::set<std::string>& declaring) {
+  std::set<std::string> children;
+  for (const std::string& group : draft.edited_groups()) {
+    if (RuleOver(draft.now(), group)) children.insert(group);
+  }
+  for (const std::string& group : declaring)
+    std::ranges::move(ChildrenOf(draft.now(), group), std::inserter(children, children.end()));
+  std::set<std::string> changed;
+  for (const std::string& child : children) {
+    const auto rule = RuleOver(draft.now(), child);
+    const auto members =
+        rule && !rule->members.empty() ? std::optional(CycleMembersText(*rule)) : std::nullopt;
+    if (draft.now().groups.contains(child) && draft.SetInGroup(child, kCycleMembersKey, members))
+      changed.insert(child);
+  }
+  return changed;
+}
+
+Result<std::set<std::string>> NoteFinishedCycles(CatalogDraft& draft,
+                                                 const std::set<std::string>& declaring) {
+  std::set<std::string> groups;
+  for (const auto& [cycle, rule] : CyclesToJudge(draft, declaring)) {
+    std::string finish = FinishOf(draft.now(), cycle);
+    if (finish != kFinishedByCall) {
+      const std::string judged = HasAllSteps(draft.now(), cycle, rule) ? kFinishedBySteps : "";
+      if (std::exchange(finish, judged) != judged) UPWELL_TRY(SetFinish(draft, cycle, judged));
+    }
+    // Cycles that move with their group have not been finished anew.
+    const bool is_new = draft.extracted().contains(cycle) || FinishOf(draft.before(), cycle).empty();
+    if (!finish.empty() && is_new && draft.KeepsGroup(ParentOf(cycle)))
+      groups.insert(ParentOf(cycle));
+  }
+  return groups;
+}
+
+std::vector<std::string> ExpiredCyclesOf(const Catalog& catalog, const std::string& group) {
+  const Declarations declared = DeclarationsIn(AttributesOfChild(catalog, group));
+  if (!declared.cycles || declared.retained_cycles == 0) return {};
+  std::vector<CycleInfo> cycles;
+  for (const std::string& child : ChildrenOf(catalog, group))
+    AddCycle(child, AttributesOfChild(catalog, child), *declared.cycles, cycles);
+  SortOldestFirst(cycles);
+  std::vector<std::string> expired = ExpiredCycles(cycles, declared.retained_cycles);
+  for (std::string& name : expired) name = fmt::format("{}/{}", group, name);
+  std::erase_if(expired, [&](const std::string& cycle) { return HoldsRestored(catalog, cycle); });
+  return expired;
+}
+
+std::vector<CycleInfo> CyclesOf(const Listing& listing) {
+  const auto group = listing.groups.find(listing.name);
+  const auto rule =
+      group != listing.groups.end() ? DeclarationsIn(group->second).cycles : std::nullopt;
+  if (!rule) return {};
+  std::vector<CycleInfo> cycles;
+  std::set<std::string> spared;
+  const auto add = [&](const std::string& name, const Attributes& attributes) {
+    if (name == listing.name) return;
+    const std::string path = name.substr(listing.name.size() + 1);
+    if (attributes.contains(kKeptKey)) spared.insert(path.substr(0, path.find('/')));
+    if (ParentOf(name) == listing.name) AddCycle(name, attributes, *rule, cycles);
+  };
+  for (const auto& [name, attributes] : listing.groups) add(name, attributes);
+  for (const ArrayInfo& array : listing.arrays) add(array.spec.name, array.spec.attributes);
+  for (CycleInfo& cycle : cycles) cycle.spared = spared.contains(cycle.name);
+  SortOldestFirst(cycles);
+  return cycles;
+}
+
+std::vector<std::string> ExpiredCycles(const std::vector<CycleInfo>& cycles, std::int64_t kept) {
+  // "run7" and "run07" are as old as each other, and count once.
+  std::set<std::vector<std::int64_t>> finished;
+  for (const CycleInfo& cycle : cycles) {
+    if (cycle.finished && !cycle.restored) finished.insert(cycle.order);
+  }
+  std::vector<std::string> expired;
+  if (kept <= 0 || std::ssize(finished) < kept) return expired;
+  const std::vector<std::int64_t>& oldest_kept = *std::prev(finished.end(), kept);
+  for (const CycleInfo& cycle : cycles) {
+    if (cycle.order < oldest_kept && !cycle.spared) expired.push_back(cycle.name);
+  }
+  return expired;
+}
+
+}  // namespace upwell
