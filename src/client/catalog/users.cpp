@@ -14,17 +14,7 @@ Task<Status> AddUser(Client& client, User user, std::string token, bool* in_doub
   pb::Edit edit;
   Encode(user, edit.mutable_add_user());
   edit.mutable_add_user()->set_token_digest(Sha256(token));
-  UPWELL_CO_TRY(co_await CommitEdit(client, std::move(edit), in_doubt));
-  if (user.attach.empty()) co_return Status();
-  // Below level 3, the log adds the user without that right.
-  const auto users = co_await ListUsers(client);
-  const auto lacks_it = [&](const User& has) {
-    return has.name == user.name && has.attach.empty();
-  };
-  if (!users.ok() || std::ranges::none_of(*users, lacks_it)) co_return Status();
-  UPWELL_CO_TRY(co_await RevokeUser(client, user.name, in_doubt));
-  co_return Status(Code::kInvalidArgument,
-                   "the cluster cannot grant the right to attach yet; upgrade all of its nodes");
+  co_return (co_await CommitEdit(client, std::move(edit), in_doubt)).status();
 }
 
 Task<Status> RevokeUser(Client& client, std::string name, bool* in_doubt) {

@@ -100,20 +100,6 @@ Status EncodeEdit(const edit::Publish& edit, pb::Edit& out) {
   return {};
 }
 
-bool AwaitsGrowth(const Edit& edit) {
-  const auto* publish = std::get_if<edit::Publish>(&edit);
-  return publish != nullptr && publish->if_grown;
-}
-
-bool MayGrow(const Transaction& transaction, Goal goal, std::uint64_t array) {
-  const auto resizes = [array](const Edit& edit) {
-    const auto* resize = std::get_if<edit::Resize>(&edit);
-    return resize != nullptr && resize->array == array;
-  };
-  return goal == Goal::kPrepare || !transaction.tickets.empty() ||
-         std::ranges::any_of(transaction.edits, resizes);
-}
-
 Status EncodeEdit(const edit::Take& edit, pb::Edit& out) {
   pb::Edit::Take& take = *out.mutable_take();
   take.set_array(edit.array);
@@ -262,11 +248,6 @@ void AddWrite(const BoxWrite& write, const WrittenArray& array, PlannedChange& c
   change.parts.push_back(std::move(part));
 }
 
-bool CreatesRounded(const Edit& edit) {
-  const auto* create = std::get_if<edit::CreateArray>(&edit);
-  return create != nullptr && create->spec.keep_bits;
-}
-
 Status CheckSize(const PlannedChange& change) {
   std::int64_t chunks = 0;
   std::int64_t bytes = 0;
@@ -314,24 +295,9 @@ Status ShapeChanged(const ArrayEntry& entry) {
 
 Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transaction, Goal goal) {
   PlannedChange change;
-  const auto is_take = [](const Edit& edit) { return std::holds_alternative<edit::Take>(edit); };
-  const auto lacks_takes = [&] { return client.view().map()->level() < Level::kRelease04; };
-  const auto is_new = [&](const Edit& edit) { return is_take(edit) || AwaitsGrowth(edit); };
-  if (lacks_takes() && std::ranges::any_of(transaction.edits, is_new))
-    std::ignore = co_await client.RefreshMap();
-  if (std::ranges::any_of(transaction.edits, CreatesRounded)) {
-    // An older level would create the array, and forget its setting.
-    UPWELL_CO_LET(rounds, co_await HasLevel(client, Level::kRelease04));
-    if (!rounds)
-      co_return Status(Code::kInvalidArgument, "keep_bits needs 0.4.0 on every node; upgrade them");
-  }
   for (const Edit& edit : transaction.edits) {
-    if (is_take(edit) && lacks_takes()) continue;  // Until then, publishing does its work.
-    const bool is_early = AwaitsGrowth(edit) && lacks_takes();
-    if (is_early && !MayGrow(transaction, goal, std::get<edit::Publish>(edit).array)) continue;
     pb::Edit& out = *change.message.add_edits();
     UPWELL_CO_TRY(std::visit([&](const auto& kind) { return EncodeEdit(kind, out); }, edit));
-    if (is_early) out.mutable_publish()->clear_if_grown();
   }
   std::map<ArrayId, std::vector<const BoxWrite*>> writes;
   for (const BoxWrite& write : transaction.writes) writes[ArrayId{write.array}].push_back(&write);

@@ -24,8 +24,8 @@ bool StillRuns(const ClusterMap& map, const ClusterMap::Node& node) {
          (IsRunning(*now) || Sabotaged("wait-for-expelled"));
 }
 
-Task<Result<bool>> AwaitGrant(Client& client, const ClusterMap::Node& node,
-                              const pb::StageRequest& message, std::int64_t bytes, Retry& retry) {
+Task<Status> AwaitGrant(Client& client, const ClusterMap::Node& node,
+                        const pb::StageRequest& message, std::int64_t bytes, Retry& retry) {
   pb::GrantRequest request;
   request.set_message(NameOfMessage(message));
   request.set_bytes(bytes);
@@ -34,10 +34,9 @@ Task<Result<bool>> AwaitGrant(Client& client, const ClusterMap::Node& node,
     request.set_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
     Scope reporting;
     reporting.Spawn(ReportSilence(client, node, wait));
-    const auto reply = co_await client.caller().Call<GrantMethod>(node.address(), request, kNever);
-    if (reply.code() == Code::kInvalidArgument) co_return false;
-    UPWELL_CO_TRY(reply);
-    if (!reply->message.queued()) co_return true;
+    UPWELL_CO_LET(reply,
+                  co_await client.caller().Call<GrantMethod>(node.address(), request, kNever));
+    if (!reply.message.queued()) co_return Status();
     retry.NoteProgress();
   }
 }

@@ -33,9 +33,8 @@ inline bool NeedsGrants(const Client& client, std::int64_t bytes) {
   return bytes > client.options().large_call_bytes() / 2;
 }
 
-// Waits until the node asks for a `message` of `bytes`. To be queued is progress. Gives false if
-// the node is of 0.3.0, and so grants nothing.
-Task<Result<bool>> AwaitGrant(Client& client, const ClusterMap::Node& node,
-                              const pb::StageRequest& message, std::int64_t bytes, Retry& retry);
+// Waits until the node asks for a `message` of `bytes`. To be queued is progress.
+Task<Status> AwaitGrant(Client& client, const ClusterMap::Node& node,
+                        const pb::StageRequest& message, std::int64_t bytes, Retry& retry);
 
 }  // namespace upwell

@@ -74,8 +74,6 @@ Task<Status> AddPartConditions(Client& client, const Transaction& transaction, b
     stop = std::max(stop, publish->step + publish->count);
   }
   if (arrays.empty()) co_return Status();
-  UPWELL_CO_LET(counts_withdrawals, co_await HasLevel(client, Level::kRelease04));
-  if (!counts_withdrawals) co_return Status();
   std::vector<std::pair<ArrayId, pb::Edit::ExpectShape*>> conditions;
   conditions.reserve(arrays.size());
   for (const auto& [id, uses] : arrays)

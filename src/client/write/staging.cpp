@@ -15,8 +15,6 @@ namespace {
 // Enough for a member to receive some messages while it syncs others.
 constexpr std::size_t kMessagesPerMember = 16;
 constexpr std::int64_t kLonePieceDivisor = 2;
-// A large write has only this part of its bytes on their way to nodes that grant nothing.
-constexpr std::int64_t kUngrantedDivisor = 8;
 
 bool HasTwoCopies(std::span<const ClusterMap::Member> write_set) {
   std::optional<NodeId> first;
@@ -35,7 +33,6 @@ Staging::Staging(Client& client, const PlannedChange& change, WriteId id, Retry&
   for (const PieceRef& piece : change.pieces) shards_.insert(piece.shard);
   // A combiner's writes have been let in already, and hold memory for which the grants may wait.
   needs_grants_ = !change.for_others && NeedsGrants(client, change.bytes());
-  ungranted_.SetCapacity(change.bytes() / kUngrantedDivisor);
 }
 
 void Staging::Resume(const pb::Change& staged) {
@@ -186,11 +183,8 @@ Task<Result<pb::StageResponse>> Staging::SendOnce(pb::StageRequest& request,
                                                   const ClusterMap::Node& node,
                                                   const PieceList& parcel) {
   const Semaphore::Permit room = co_await client_.staging_room().Acquire(parcel.bytes);
-  Semaphore::Permit ungranted;
-  if (needs_grants_) {
-    UPWELL_CO_LET(granted, co_await AwaitGrant(client_, node, request, parcel.bytes, retry_));
-    if (!granted) ungranted = co_await ungranted_.Acquire(parcel.bytes);
-  }
+  if (needs_grants_)
+    UPWELL_CO_TRY(co_await AwaitGrant(client_, node, request, parcel.bytes, retry_));
   request.set_may_give_way(reservations_ != nullptr);
   request.set_prepared(reservations_ != nullptr && reservations_->prepared());
   std::vector<Bytes> cells;

@@ -71,7 +71,6 @@ class Staging {
   Status refusal_;
   Signal changed_;
   Signal map_wanted_;
-  Semaphore ungranted_{1};  // The bytes on their way to nodes of 0.3.0.
   std::list<Job> jobs_;
 };
 

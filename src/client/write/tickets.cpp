@@ -157,10 +157,8 @@ Task<Status> CompletePrepared(Client& client, pb::Change& change, Retry& retry) 
   UPWELL_CO_TRY(co_await ForEach(lacking.size(), kPartsCopiedAtOnce, [&](std::size_t i) {
     return CopyToNewMembers(client, *lacking[i], retry);
   }));
-  for (const pb::Change& part : change.prepared()) {
-    // 0.3.0 did not say when a part without cells began.
-    if (part.began() != 0) change.set_began(std::min(change.began(), part.began()));
-  }
+  for (const pb::Change& part : change.prepared())
+    change.set_began(std::min(change.began(), part.began()));
   co_return Status();
 }
 

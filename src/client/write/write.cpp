@@ -172,7 +172,8 @@ Task<Status> Attempt::Stage() {
       message_.set_began(std::min(message_.began(), Raw(combined_at_)));
   }
   // A disk that returns may have had its pieces for longer. That must not make this request expire
-  // before the one that is in doubt. A rank always says when it asked, which one of 0.3.0 does not.
+  // before the one that is in doubt. A committer of 0.4.0 needs to hear from each rank when it
+  // asked.
   const bool says = message_.has_share() || asked_at > message_.began();
   message_.set_asked_at(says ? std::max(asked_at, message_.began()) : 0);
   if (message_.prepared().empty()) co_return Status();
@@ -327,7 +328,10 @@ Task<Status> Attempt::AwaitMap(std::uint64_t version) {
 // Only a change without cells may have one `id` for all attempts.
 Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal goal, bool* in_doubt,
                                   std::optional<WriteId> id = {}) {
-  const auto too_old = [&] { return client.view().map()->level() == Level::kRelease02; };
+  const auto too_old = [&] {
+    const auto map = client.view().map();
+    return map->shard_count() > 0 && map->level() < kOldestAppendedLevel;
+  };
   if (too_old()) std::ignore = co_await client.RefreshMap();
   if (too_old())
     co_return Status(Code::kInvalidArgument,
@@ -392,16 +396,11 @@ Task<Result<PlannedChange>> PlanPart(Client& client, const Transaction& transact
   UPWELL_CO_TRY(change);
   UPWELL_CO_TRY(co_await EmptyBoxes(client, transaction));
   // Only an append's must hold at the commit too, or it would overwrite another's step, and those
-  // that guard labels. Below level 4 the log would refuse the latter for mere growth.
+  // that guard labels.
   auto& edits = *change->message.mutable_edits();
-  bool guards_labels = false;
-  if (std::ranges::any_of(edits, [](const auto& e) { return e.expect_shape().has_restarts(); })) {
-    UPWELL_CO_LET(counts_restarts, co_await HasLevel(client, Level::kRelease04));
-    guards_labels = counts_restarts;
-  }
-  const auto is_settled = [guards_labels](const pb::Edit& edit) {
+  const auto is_settled = [](const pb::Edit& edit) {
     return edit.has_expect_shape() && !edit.expect_shape().has_first_step() &&
-           !(guards_labels && edit.expect_shape().has_restarts());
+           !edit.expect_shape().has_restarts();
   };
   edits.erase(std::remove_if(edits.begin(), edits.end(), is_settled), edits.end());
   for (pb::Edit& edit : edits) {

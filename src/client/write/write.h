@@ -35,8 +35,7 @@ Task<Status> MeetRanks(Client& client, const RankPart& part);
 Task<Result<Version>> Commit(Client& client, const Transaction& transaction,
                              bool* in_doubt = nullptr);
 
-// The same for an edit that makes an array or a group. Gives its id, or zero if a node of 0.3.0
-// answered, or the cluster's level gives groups none.
+// The same for an edit that makes an array or a group. Gives its id.
 Task<Result<std::uint64_t>> Create(Client& client, Edit edit, bool* in_doubt);
 
 // The same for one edit that a `Transaction` cannot express.
