@@ -51,4 +51,11 @@ Task<Status> RefreshWithin(Client& client, Retry& retry) {
   co_return Status();
 }
 
+Task<Status> RefuseOldCluster(Client& client) {
+  std::ignore = co_await client.RefreshMap();
+  if (!client.view().map()->is_too_old()) co_return Status();
+  co_return Status(Code::kInvalidArgument,
+                   "the cluster is too old for this client; upgrade its nodes");
+}
+
 }  // namespace upwell

@@ -89,6 +89,9 @@ Task<Result<typename M::Response>> AskAnyNode(Client& client, const typename M::
 // pointless.
 Task<Status> RefreshWithin(Client& client, Retry& retry);
 
+// Call before reading or writing if the map `is_too_old`. Fails unless a new map says otherwise.
+Task<Status> RefuseOldCluster(Client& client);
+
 // Sends the request, which must bear repeating, until the committer of the day answers it.
 // See `Caller::Call` for `sent`. `before_try()` runs before each sending.
 template <typename M, typename BeforeTry>

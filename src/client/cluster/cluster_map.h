@@ -38,6 +38,8 @@ class ClusterMap {
   ClusterIdentity identity() const { return {cluster_id(), message_.life(), message_.era()}; }
   bool one_machine() const { return message_.one_machine(); }
   Level level() const { return static_cast<Level>(message_.level()); }
+  // Its nodes may be of a release that this one does not run beside.
+  bool is_too_old() const { return shard_count() > 0 && level() < kOldestAppendedLevel; }
   const auto& nodes() const { return message_.nodes(); }
   // Those that are neither down nor draining, by id.
   std::span<const NodeId> up_nodes() const { return up_nodes_; }

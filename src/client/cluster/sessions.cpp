@@ -153,7 +153,7 @@ void Sessions::Note(const std::shared_ptr<Session>& session, MonotonicTime sent,
   if (!session->recalled_ && !Sabotaged("lease-to-the-deaf")) return End(*session);
   if (Sabotaged("lease-from-arrival")) sent = Now();
   const MonotonicTime until = sent + SafePartOf(response.lease_ns());
-  // A node of 0.3.0 has checked its clock itself.
+  // The node has checked its clock itself.
   if (response.unconfirmed_at() == 0) return Extend(*session, sent, until);
   session->offer_ = {sent, until, Version{response.unconfirmed_at()}};
   if (!Confirm(*session) && std::ranges::count(offered_, session) == 0) offered_.push_back(session);

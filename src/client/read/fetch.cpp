@@ -123,6 +123,7 @@ class Round {
 };
 
 Task<Status> Round::Run(std::vector<Share> shares) {
+  if (client_.view().map()->is_too_old()) UPWELL_CO_TRY(co_await RefuseOldCluster(client_));
   for (bool first = true;; first = false) {
     routes_ = client_.view().routes();
     client_.RecheckSuspects(*routes_);
@@ -409,12 +410,8 @@ Task<Status> Round::Defer(Share& share, Status failure) {
   }
   const Code code = failure.code();
   if (code == Code::kNotFound && reader_.snapshot()) co_return Released(*reader_.snapshot());
-  // Another node may never have read that file, and would not notice that it has changed. Nodes of
-  // 0.3.0 give no cause.
-  const bool may_have_changed = code == Code::kDataLoss &&
-                                routes_->map->level() < Level::kRelease04 &&
-                                reader_.array()->facts()->entry.source;
-  if (failure.cause() == Cause::kOtherCells || may_have_changed) co_return failure;
+  // Another node may never have read that file, and would not notice that it has changed.
+  if (failure.cause() == Cause::kOtherCells) co_return failure;
   if (code == Code::kDataLoss && share.parcel.pieces.size() > 1) {
     // The node may have the only good copy of the other pieces, so each is asked for alone.
     for (const PieceRef& piece : share.parcel.pieces) {

@@ -178,13 +178,6 @@ Task<Result<Reduced>> Reduce(Client& client, Reader& reader, const Box& box,
                              const Reduction& reduction, Version shape_version) {
   UPWELL_CO_LET(facts, co_await Admit(client, reader, {&box, 1}, shape_version, kMaxReducedChunks));
   UPWELL_CO_LET(folder, FolderFor(facts->entry, box, reduction));
-  // Nodes of 0.2.0 do not say whether such a sum has wrapped.
-  if (folder.rule().exact && folder.rule().statistic == Statistic::kSum) {
-    UPWELL_CO_LET(checks_sums, co_await HasLevel(client, Level::kRelease03));
-    if (!checks_sums)
-      co_return Status(Code::kInvalidArgument,
-                       "the cluster is too old for a sum of integers; upgrade its nodes");
-  }
   Reducer reducer(client, reader, box, folder, reduction.weights.data());
   if (box.cell_count() > 0) UPWELL_CO_TRY(co_await reducer.Run(facts->entry, shape_version));
   co_return folder.Finish(reducer.total(), reduction.scale, reduction.offset);

@@ -328,14 +328,7 @@ Task<Status> Attempt::AwaitMap(std::uint64_t version) {
 // Only a change without cells may have one `id` for all attempts.
 Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal goal, bool* in_doubt,
                                   std::optional<WriteId> id = {}) {
-  const auto too_old = [&] {
-    const auto map = client.view().map();
-    return map->shard_count() > 0 && map->level() < kOldestAppendedLevel;
-  };
-  if (too_old()) std::ignore = co_await client.RefreshMap();
-  if (too_old())
-    co_return Status(Code::kInvalidArgument,
-                     "the cluster is too old for this client; upgrade its nodes");
+  if (client.view().map()->is_too_old()) UPWELL_CO_TRY(co_await RefuseOldCluster(client));
   bool unwatched = false;
   int gave_way = 0;
   std::optional<Retry> giving_way;

@@ -39,6 +39,15 @@ TEST_F(ReadTest, MixesNoAnswersFromBeforeAndAfterAPutBack) {
   EXPECT_THAT(*ReadCells(kOneCellOfEachShard), Each(3));
 }
 
+TEST_F(ReadTest, AClusterOfTheReleaseBeforeLastIsNeitherReadNorWritten) {
+  SetLevel(Level::kRelease03);
+  EXPECT_THAT(ReadCells({0, 1}).status().message(), testing::HasSubstr("upgrade its nodes"));
+  EXPECT_THAT(Write({0, 1}).status().message(), testing::HasSubstr("upgrade its nodes"));
+  SetLevel(Level::kRelease04);
+  EXPECT_TRUE(ReadCells({0, 1}).ok());
+  EXPECT_TRUE(Write({0, 1}).ok());
+}
+
 TEST_F(ReadTest, StartsAgainIfThatVersionIsGone) {
   node(2).lo = node(2).hi = node(2).value = 9;
   node(1).before_read = [&](Node& self, const pb::ReadRequest& request) {

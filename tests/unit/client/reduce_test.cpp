@@ -10,8 +10,8 @@ namespace {
 
 using ReduceTest = ScriptedCluster;
 
-// Like one of 0.2.0, this cluster names no level.
 TEST_F(ReduceTest, ASumOfIntegersIsNotAskedOfNodesThatWouldLetItWrap) {
+  SetLevel(Level::kRelease02);
   const Box box{Range{0, kChunk}};
   const Reduction sum{.statistic = Statistic::kSum, .over = {0}};
   EXPECT_THAT(world_.Run(Reduce(*client_, *reader_, box, sum, Version{})).status().message(),

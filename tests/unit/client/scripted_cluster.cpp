@@ -9,6 +9,7 @@
 #include "log/encoding.h"
 #include "rpc/server.h"
 #include "wire/methods.h"
+#include "wire/room_methods.h"
 
 namespace upwell {
 namespace {
@@ -31,6 +32,7 @@ ScriptedCluster::ScriptedCluster() {
   entry_.shape_version = Version{1};
 
   map_.set_cluster_id(1);
+  map_.set_level(Raw(kNewestLevel));
   for (int id = 1; id <= kNodes; ++id) {
     pb::ClusterMap::Node& listed = *map_.add_nodes();
     listed.set_id(id);
@@ -73,6 +75,12 @@ void ScriptedCluster::SetWriteSet(int shard, const std::vector<int>& nodes) {
 void ScriptedCluster::SetCommitter(int node) {
   map_.set_committer_node(node);
   map_.set_version(map_.version() + 1);
+}
+
+void ScriptedCluster::SetLevel(Level level) {
+  map_.set_level(Raw(level));
+  map_.set_version(map_.version() + 1);
+  EXPECT_TRUE(world_.Run(client_->RefreshMap()).ok());
 }
 
 void ScriptedCluster::Resize(std::int64_t cells) {
@@ -155,6 +163,10 @@ Task<> ScriptedCluster::Serve(int id) {
     }
     co_return answer;
   });
+  server.Handle<GrantMethod>(
+      [](const pb::GrantRequest&, Bytes, const upwell::Call&) -> Answering<GrantMethod> {
+        co_return Answer<pb::GrantResponse>{};
+      });
   server.Handle<StageMethod>(
       [&](const pb::StageRequest& request, Bytes, const upwell::Call&) -> Answering<StageMethod> {
         self.stages.push_back(request);

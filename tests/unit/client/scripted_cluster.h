@@ -46,6 +46,7 @@ class ScriptedCluster : public testing::Test {
   Node& node(int id) { return nodes_.at(id - 1); }
   void SetWriteSet(int shard, const std::vector<int>& nodes);
   void SetCommitter(int node);
+  void SetLevel(Level level);  // The client hears of it at once.
   void Resize(std::int64_t cells);
 
   Result<std::vector<std::uint8_t>> ReadCells(Range range);
