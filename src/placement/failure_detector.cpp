@@ -129,8 +129,7 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
 
   CompareTrials(state, now);
   const Evidence evidence = Gather(state, now);
-  // Nodes of 0.2.0 observe nobody.
-  const bool has_observers = records_.size() > 2 && state.level >= Level::kRelease03;
+  const bool has_observers = records_.size() > 2;
   std::map<MemberId, std::string> expel;
   for (const auto& [id, record] : records_) {
     const NodeId node = state.members.at(id).node;

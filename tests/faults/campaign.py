@@ -36,7 +36,7 @@ WITNESSES = [
     *("helped_reads", "prefetch_bytes"),
     *("archive_read_bytes", "damaged_blocks", "archived_remnants"),
     *("reads_already_there", "lease_recalls", "lease_recalls_unanswered", "layout_built_bytes"),
-    *("forwarded_bytes", "mirrored_bytes", "clock_checks", "confirmations"),
+    *("mirrored_bytes", "clock_checks", "confirmations"),
 ]
 
 

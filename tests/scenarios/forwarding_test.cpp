@@ -86,35 +86,6 @@ TEST(Forwarding, ALargeWriteSendsBothCopiesAndOnlyOnceTheyAreGranted) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
-// A client of 0.3.0 may ask for that. After a handoff, two members may lack different shards.
-TEST(Forwarding, AMessageMayHaveNoPieceForOneOfItsMembers) {
-  Scenario scenario(Scenario::Nodes(2));
-  User& rank = scenario.AddUser("rank", {.message_bytes = 16});
-  std::optional<pb::StageRequest> request;
-  scenario.Hold([&](const Message& m) {
-    if (m.Calls<StageMethod>() && !request) request.emplace().ParseFromString(m.envelope.body);
-    return m.Calls<StageMethod>() && m.from == "rank";
-  });
-  scenario.Write(rank, scenario.one_chunk);
-  scenario.AwaitHeld();
-  const auto map = rank.client->view().map();
-  const ShardId shard =
-      rank.handle.reader->array()->layout()->ShardOf({.array = ArrayId{scenario.array.id}});
-  std::set<MemberId> members;
-  for (const ClusterMap::Member& member : map->WriteSet(shard)) members.insert(member.id);
-  for (const MemberId member : members) {
-    pb::StageRequest::Copy& copy = *request.value().add_copies();
-    copy.set_member(Raw(member));
-    copy.add_shards(member == *members.begin() ? Raw(shard) ^ 1 : Raw(shard));
-  }
-  const Bytes cells = Bytes::Copy(std::string(4 * scenario.array.cell_bytes, 'x'));
-  Caller& caller = scenario.testbed.client.caller();
-  const auto reply = scenario.world.Run(
-      caller.Call<StageMethod>(scenario.Committer().address, *request, kNever, {cells}));
-  ASSERT_EQ(reply.status().message(), "");
-  EXPECT_FALSE(reply->message.receipt().empty());
-}
-
 // The write commits, another overwrites it, and only then does its writer try again.
 std::string CombinedWriteLosesItsAnswer(Duration writer_paused) {
   NodeOptions options = Scenario::Nodes(3);

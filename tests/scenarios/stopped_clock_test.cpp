@@ -169,7 +169,7 @@ TEST(SecondClock, ALatePeerCostsNoSecondQuestionAndNoBarrier) {
     questions += m.Calls<LeaseLeftMethod>() ? 1 : 0;
     return m.Calls<LeaseLeftMethod>();
   });
-  // As a client of 0.3.0 asks, which has no sentry.
+  // As a client asks that has no sentry.
   std::vector<std::byte> out(4 * kValueBytes);
   const Reader& reader = *pause.regular.handle.reader;
   ReadBuffer buffer(reader.layout(), {&pause.chunk, 1}, out.data());

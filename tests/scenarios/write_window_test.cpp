@@ -108,15 +108,7 @@ TEST_F(DelayedCommit, IsRefusedByACommitterThatStartedSince) {
   EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_TOO_OLD);
 }
 
-TEST_F(DelayedCommit, OfAnOldRankStandsOnlyIfItIsRepeated) {
-  change.mutable_share()->set_id_low(2);
-  change.mutable_share()->set_ranks(1);
-  RestartEachNode();
-  EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_NOT_NOW);
-  EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_COMMITTED);
-}
-
-TEST_F(DelayedCommit, OfANewRankIsNotRevivedByARepeat) {
+TEST_F(DelayedCommit, OfARankIsNotRevivedByARepeat) {
   change.mutable_share()->set_id_low(2);
   change.mutable_share()->set_ranks(1);
   change.set_asked_at(change.began());

@@ -88,7 +88,7 @@ std::string Receipts::Issue(const pb::StageRequest& request, Version staged_at,
 
 std::string Receipts::IssueStart(const LogState& state, MemberId member) {
   const std::optional<std::uint64_t> nonce = NonceOf(state, member);
-  if (!nonce || state.level < Level::kRelease04) return "";
+  if (!nonce) return "";
   return Seal({kStartMark | Raw(member), *nonce});
 }
 

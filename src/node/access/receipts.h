@@ -26,7 +26,7 @@ class Receipts {
   // Requires that this member has synced all the request's pieces.
   std::string Issue(const pb::StageRequest& request, Version staged_at, const Account& account);
   // To go with a receipt of this member. Members' ids recur when a cluster goes back to a copy or a
-  // backup, so it names the start of the node. Empty while an older release may check it.
+  // backup, so it names the start of the node.
   std::string IssueStart(const LogState& state, MemberId member);
 
   // Fails with kPermissionDenied unless the change's receipts cover exactly the pieces in the

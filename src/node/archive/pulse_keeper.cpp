@@ -78,8 +78,7 @@ Task<Status> PulseKeeper::Confirm(const GuardedArchive::Uploads& uploads) {
 }
 
 Task<Result<bool>> PulseKeeper::TryToConfirm(std::vector<std::string> names) {
-  // The log has no pulses until the last node of 0.1.0 is upgraded.
-  if (log_.state().level > Level::kRelease01 && !Sabotaged("confirm-by-old-pulse")) {
+  if (!Sabotaged("confirm-by-old-pulse")) {
     pb::Record request;
     request.mutable_pulse();
     UPWELL_CO_TRY(co_await appender_.Propose({request}));

@@ -222,7 +222,6 @@ Duration Checkpointer::WriteWindow() {
 
 // Requests to commit that were made before this position may be a window old by now.
 Version Checkpointer::DueWriteHorizon() {
-  if (log_.state().level < Level::kRelease04) return {};
   auto fresh = std::ranges::partition_point(
       positions_, [&](const auto& was) { return Now() - was.first >= options_.write_window; });
   if (fresh != positions_.begin()) {

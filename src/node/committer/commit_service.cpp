@@ -102,8 +102,7 @@ Task<> PlaceNewArrays(Runtime& runtime, const LogState& state, pb::Change& chang
 }  // namespace
 
 Answered<CommitMethod> CommitService::Commit(const pb::Change& change, const Call& call) {
-  if (log_.IsCommitter() || !log_.state().members.contains(log_.state().committer) ||
-      log_.state().level < Level::kRelease03) {
+  if (log_.IsCommitter() || !log_.state().members.contains(log_.state().committer)) {
     co_return co_await Serve(change, *call.from, /*vouched=*/false, call.deadline);
   }
   pb::ForwardedCommit forwarded;
@@ -148,20 +147,10 @@ Answered<CommitMethod> CommitService::Serve(const pb::Change& change, const Orig
   co_return Answer<pb::CommitResponse>{*std::move(response)};
 }
 
-Task<Result<pb::CommitResponse>> CommitService::Gather(pb::Change part, const Origin& from,
+Task<Result<pb::CommitResponse>> CommitService::Gather(const pb::Change& part, const Origin& from,
                                                        bool vouched, MonotonicTime deadline) {
   if (IsTooLarge(part)) co_return TooLarge();
   if (!log_.IsCommitter()) co_return NotNow("the committer has changed");
-  // A rank of 0.3.0 cannot start again if only the write horizon bars it. So it is asked to repeat
-  // its request, which a message that was delayed cannot do, and counts as having asked then.
-  if (part.asked_at() == 0 && Version{part.began()} >= log_.state().horizon &&
-      log_.state().HasExpired(part)) {
-    absl::erase_if(asked_again_,
-                   [this](const auto& rank) { return rank.second < log_.state().horizon; });
-    const auto [asked, is_new] = asked_again_.try_emplace(IdOf(part), log_.state().version);
-    if (is_new) co_return NotNow("the committer is new");
-    part.set_asked_at(Raw(asked->second));
-  }
   const std::optional<Outcome> decided = log_.machine().Decided(IdOf(part.share()));
   // The log may have forgotten a commit of this part, and have refused the id since.
   if (log_.state().HasExpired(part) && !(decided && decided->status.ok())) {

@@ -1,8 +1,6 @@
 // Answers clients' commits. A node that is not the committer forwards them.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <optional>
 
 #include "base/histogram.h"
@@ -57,7 +55,7 @@ class CommitService {
   // `vouched` says that the receipts have been checked.
   Answered<CommitMethod> Serve(const pb::Change& change, const Origin& from, bool vouched,
                                MonotonicTime deadline);
-  Task<Result<pb::CommitResponse>> Gather(pb::Change part, const Origin& from, bool vouched,
+  Task<Result<pb::CommitResponse>> Gather(const pb::Change& part, const Origin& from, bool vouched,
                                           MonotonicTime deadline);
   Task<Result<pb::CommitResponse>> Decide(const pb::Change& request, const Origin& from,
                                           bool vouched);
@@ -86,7 +84,6 @@ class CommitService {
   WriterQueue queue_;
   Receipts receipts_{options_.peer_token};
   LogShares shares_{options_.write_window + options_.checkpoint_interval};
-  absl::flat_hash_map<WriteId, Version> asked_again_;  // See `Gather`. By the parts' ids.
 };
 
 }  // namespace upwell

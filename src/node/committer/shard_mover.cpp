@@ -174,7 +174,6 @@ std::vector<pb::Record> ShardMover::PlanQuarantines(const Evidence& evidence,
                                                     const std::set<NodeId>& usable) {
   const LogState& state = log_.state();
   std::vector<pb::Record> records;
-  if (state.level < Level::kRelease03) return records;
   for (pb::Quarantine& verdict :
        quarantine_->Review(state, evidence, usable, adaptive_.Timeout(Now()), Now())) {
     if (MemberId{verdict.member()} == log_.self()) {

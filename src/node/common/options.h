@@ -24,8 +24,7 @@ struct NodeOptions {
   std::string machine;  // Nodes that name the same one fail together. Empty: it has its own.
   std::string boot_id;  // Its kernel's. Nodes that have the same one pause together.
   std::string rack;
-  // For all but a machine's first node. It registers only once the cluster has formed, and has
-  // reached the level that keeps a write's copies on two machines.
+  // For all but a machine's first node. It registers only once the cluster has formed.
   bool joins_later = false;
   std::int64_t pid = 0;  // These two are only reported.
   std::string dir;

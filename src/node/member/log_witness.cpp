@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/scope.h"
-#include "wire/probe_method.h"
 
 namespace upwell {
 namespace {
@@ -92,14 +91,7 @@ Task<> LogWitness::Ask(NodeId node) {
   const Duration timeout = options_.failure_timeout;
   for (;; co_await Sleep(timeout / kRoundsPerTimeout)) {
     const auto reply = co_await caller_.Call<WitnessMethod>(address, {}, Now() + timeout);
-    if (!reply.ok()) {
-      // A node of 0.3.0 knows no such call, but answers a probe once it runs.
-      if (state.level < Level::kRelease04 &&
-          (co_await caller_.Call<ProbeMethod>(address, {}, Now() + timeout)).ok()) {
-        trusted_.Set(true);
-      }
-      continue;
-    }
+    if (!reply.ok()) continue;
     const pb::WitnessResponse& word = reply->message;
     if (word.cluster_id() != state.found.cluster_id() || word.life() != state.found.life())
       continue;

@@ -166,7 +166,7 @@ Task<> Observer::Ask(NodeId node, Subject& subject, pb::ProbeRequest request) {
   for (Duration pause = 1ms; Now() < deadline; co_await Sleep(pause *= 2)) {
     const auto reply = padded ? co_await caller_.Call<PaddedProbeMethod>(address, request, deadline)
                               : co_await caller_.Call<ProbeMethod>(address, request, deadline);
-    // A node of 0.2.0 may say that it has no such method.
+    // Even a refusal shows that it runs.
     if (reply.code() != Code::kUnavailable) {
       if (!padded) subject.quickest = std::min(subject.quickest, Now() - began);
       subject.delay = Now() - began;

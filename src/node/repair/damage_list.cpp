@@ -33,7 +33,7 @@ Task<> DamageList::Run() {
                       .shard = array->layout->ShardOf(chunk),
                       .box = array->layout->BoxOf(chunk)});
     }
-    if (news.empty() || log_.state().level < Level::kRelease03) {
+    if (news.empty()) {
       co_await images_.new_loss().Wait(Now() + options_.upkeep_period);
     } else if ((co_await Log(pb::Losses::NOTE, news)).ok()) {
       for (const LostPiece& piece : news) logged.insert(piece.key.chunk);

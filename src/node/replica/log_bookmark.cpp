@@ -223,8 +223,6 @@ bool LogBookmark::IsNoted(std::uint64_t batch) {
     if (helper.noted_batch >= batch && state.members.contains(member)) noted.push_back(member);
   }
   if (noted.empty()) return false;
-  // Members of 0.3.0 cannot help.
-  if (state.level < Level::kRelease04) return true;
   const bool by_machine = SpansMachines(state);
   const auto is_apart = [&](MemberId other) { return AreApart(noted.back(), other, by_machine); };
   if (std::ranges::any_of(noted, is_apart)) return true;

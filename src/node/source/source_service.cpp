@@ -1,7 +1,6 @@
 #include "node/source/source_service.h"
 
 #include "log/edits.h"
-#include "log/level.h"
 #include "log/source_parts.h"
 #include "log/source_rules.h"
 #include "node/access/access_control.h"
@@ -51,11 +50,6 @@ std::vector<ChunkKey> ChunksOfBatch(const ArrayEntry& array, std::int64_t batch)
 }  // namespace
 
 Answered<BrowseMethod> SourceService::Browse(const pb::BrowseRequest& request) {
-  // Said here, a client hears of it before it has scanned any file.
-  pb::Edit attach;
-  attach.mutable_attach();
-  if (!CheckKindExists(attach, log_.state().level).ok()) UPWELL_CO_TRY(co_await barriers_.Pass());
-  UPWELL_CO_TRY(CheckKindExists(attach, log_.state().level));
   Answer<pb::BrowseResponse> answer;
   if (request.has_read()) {
     UPWELL_CO_TRY(co_await Read(request.read(), answer.message));
@@ -157,7 +151,7 @@ Task<Result<std::vector<pb::SourcePart>>> SourceService::Record(AttachedArray ar
 // What 0.2.0 attached comes first in a manifest.
 Task<Result<std::vector<pb::SourcePart>>> SourceService::PartsToRenew(AttachedArray array) {
   std::vector<pb::SourcePart> parts;
-  if (!array || log_.state().level < Level::kRelease03) co_return parts;
+  if (!array) co_return parts;
   auto found = co_await reader_.manifests().Find(array, {0, 1});
   UPWELL_CO_TRY(found);
   if (found->empty() || !IsPinnedByTime(*found->front())) co_return parts;

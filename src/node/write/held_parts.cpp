@@ -52,8 +52,7 @@ Task<> HeldParts::Watch() {
     const bool little_else =
         pieces_.held_bytes() - bytes_ < pieces_.capacity_bytes() / kLittleElseDivisor;
     looks = !waiting_.empty() && little_else ? looks + 1 : 0;
-    // An older committer would tell their writer that they have been committed.
-    if (looks < kLooksBeforeGivingUp || log_.state().level < Level::kRelease04) continue;
+    if (looks < kLooksBeforeGivingUp) continue;
     std::vector<pb::Record> records;
     for (const WriteId id : ChooseLargest()) {
       pb::Change& change = *records.emplace_back().mutable_change();

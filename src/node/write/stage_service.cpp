@@ -15,7 +15,6 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kShardsCopiedAtOnce = 8;
-constexpr Duration kLongestForwarding = 30s;
 
 }  // namespace
 
@@ -94,7 +93,6 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
                      ? combiner_.Combine(request, call, std::move(cells))
                      : Take(request, *call.from, std::move(cells), /*trusted=*/false);
   UPWELL_CO_LET(response, co_await staging);
-  response.set_crowded(true);
   co_return Answer<pb::StageResponse>{std::move(response)};
 }
 
@@ -121,82 +119,9 @@ Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& reque
   }
   UPWELL_CO_LET(split, co_await SplitCells(runtime_, request, std::move(cells), sizes, trusted));
   for (std::size_t i = 0; i < split.size(); ++i) named->pieces[i].cells = std::move(split[i]);
-  std::vector<Task<Result<pb::StageResponse>>> copies;
-  for (std::uint64_t last = 0; const pb::StageRequest::Copy& copy : request.copies()) {
-    if (copy.member() <= std::exchange(last, copy.member()) ||
-        !std::ranges::is_sorted(copy.shards())) {
-      co_return Error(Code::kInvalidArgument, "the copies are out of order");
-    }
-    copies.push_back(Forward(request, copy, from, *named));
-  }
-  if (copies.empty()) copies.push_back(Keep(request, from, *std::move(named)));
-  pb::StageResponse all;
-  all.set_staged_at(Raw(kLatest));
-  for (const auto& response : co_await WhenAll(std::move(copies))) {
-    UPWELL_CO_TRY(response);
-    all.set_staged_at(std::min(all.staged_at(), response->staged_at()));
-    all.set_watched(all.watched() || response->watched());
-    *all.mutable_receipt() += response->receipt();
-  }
-  all.set_map_version(Raw(log_.state().map_version));
-  co_return all;
-}
-
-// A client of 0.3.0 asks for this when a member has missed its probe.
-Task<Result<pb::StageResponse>> StageService::Forward(const pb::StageRequest& request,
-                                                      const pb::StageRequest::Copy& copy,
-                                                      const Origin& from, const Named& named) {
-  const MemberId member{copy.member()};
-  const auto seated = [&] {
-    return !copy.shards().empty() && std::ranges::all_of(copy.shards(), [&](std::uint32_t shard) {
-      return shard < log_.state().shards.size() &&
-             log_.state().shard(ShardId{shard}).SeatOf(member);
-    });
-  };
-  if (!seated()) co_return Error(Code::kUnavailable, "its shards have changed hands");
-  pb::ForwardedStage forwarded;
-  pb::StageRequest& part = *forwarded.mutable_request();
-  SetId(IdOf(request), &part);
-  part.set_member(copy.member());
-  part.set_total_bytes(copy.total_bytes());
-  part.set_may_give_way(request.may_give_way());
-  part.set_prepared(request.prepared());
-  part.set_copy_began(request.copy_began());
-  Named its;
-  std::size_t next = 0;
-  for (const pb::StageRequest::Pieces& pieces : request.pieces()) {
-    pb::StageRequest::Pieces* taken = nullptr;
-    for (const std::int64_t ordinal : pieces.selection().ordinals()) {
-      const std::size_t i = next++;
-      if (!std::ranges::binary_search(copy.shards(), Raw(named.shards[i]))) continue;
-      if (taken == nullptr) {
-        taken = part.add_pieces();
-        taken->set_part(pieces.part());
-        taken->set_array(pieces.array());
-        *taken->mutable_selection()->mutable_box() = pieces.selection().box();
-      }
-      taken->mutable_selection()->add_ordinals(ordinal);
-      its.pieces.push_back(named.pieces[i]);
-      its.shards.push_back(named.shards[i]);
-      its.cuts.push_back(named.cuts[i]);
-      its.bytes += named.pieces[i].size_bytes;
-    }
-  }
-  if (its.pieces.empty()) {  // The writer's other messages have this member's pieces.
-    pb::StageResponse nothing;
-    nothing.set_staged_at(Raw(kLatest));
-    co_return nothing;
-  }
-  if (member == log_.self()) co_return co_await Keep(part, from, std::move(its));
-  std::vector<Bytes> slices;
-  for (const PeerPieces::Wanted& piece : its.pieces) {
-    slices.push_back(piece.cells);
-    if (!request.stored_bytes().empty()) part.add_stored_bytes(piece.cells.size());
-  }
-  Encode(from, forwarded.mutable_sender());
-  forwarded_bytes_ += static_cast<std::int64_t>(TotalSize(slices));
-  co_return co_await forwarder_.Call<ForwardedStageMethod>(
-      member, forwarded, Now() + kLongestForwarding, std::move(slices), seated);
+  UPWELL_CO_LET(response, co_await Keep(request, from, *std::move(named)));
+  response.set_map_version(Raw(log_.state().map_version));
+  co_return response;
 }
 
 Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& request,

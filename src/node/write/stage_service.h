@@ -28,14 +28,12 @@ class StageService {
         options_(options),
         runtime_(runtime),
         staged_bytes_(counters["staged_bytes"]),
-        forwarded_bytes_(counters["forwarded_bytes"]),
         barriers_(barriers),
         memory_(memory),
         pieces_(pieces),
         peers_(peers),
         room_(room),
         leases_(leases),
-        forwarder_(forwarder),
         grants_(counters),
         combiner_(log, options, runtime, counters, forwarder) {}
 
@@ -61,23 +59,18 @@ class StageService {
                                        Bytes cells, bool trusted);
   Task<Result<pb::StageResponse>> Keep(const pb::StageRequest& request, const Origin& from,
                                        Named named);
-  Task<Result<pb::StageResponse>> Forward(const pb::StageRequest& request,
-                                          const pb::StageRequest::Copy& copy, const Origin& from,
-                                          const Named& named);
   Task<Status> Copy(Named& named, Version began);
 
   const LogView& log_;
   const NodeOptions& options_;
   Runtime& runtime_;
   std::int64_t& staged_bytes_;
-  std::int64_t& forwarded_bytes_;
   Barriers& barriers_;
   MemoryCache& memory_;
   PieceStore& pieces_;
   PeerPieces& peers_;
   WriteRoom& room_;
   ReaderLeases& leases_;
-  Forwarder& forwarder_;
   Grants grants_;
   Combiner combiner_;
   Receipts receipts_{options_.peer_token};

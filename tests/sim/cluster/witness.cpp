@@ -212,8 +212,7 @@ Task<Status> Witness::Write(Client& client, std::vector<Target> targets, std::ve
     if (!attached.ok()) version = attached;
   }
   const bool staged = !transaction.writes.empty();
-  const bool collective = parts && parts->collective && transaction.edits.empty() &&
-                          client.view().map()->level() >= Level::kRelease03;
+  const bool collective = parts && parts->collective && transaction.edits.empty();
   if (collective) {
     in_doubt = true;
     version = co_await CommitTogether(client, id, transaction, parts->pause);

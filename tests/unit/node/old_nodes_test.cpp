@@ -9,9 +9,9 @@
 namespace upwell {
 namespace {
 
-// Releases 0.1.0 and 0.2.0, which have the same number for their wire and their level.
+// The levels of releases 0.1.0 to 0.3.0. The first had a wire of its own.
 class OldNodes : public testing::TestWithParam<std::uint8_t> {};
-INSTANTIATE_TEST_SUITE_P(, OldNodes, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(, OldNodes, testing::Values(1, 2, 3));
 
 TEST_P(OldNodes, KeepANewOneWaitingUntilTheLastHasStopped) {
   sim::World world;
@@ -20,7 +20,8 @@ TEST_P(OldNodes, KeepANewOneWaitingUntilTheLastHasStopped) {
   std::optional<Server> server;
   {
     const Scheduler::Enter enter(old);
-    server.emplace(old, Server::Options{.wire = {GetParam(), GetParam()}}, counters);
+    const auto wire = std::min<std::uint8_t>(GetParam(), 2);
+    server.emplace(old, Server::Options{.wire = {wire, wire}}, counters);
     server->Handle<StatusMethod>(
         [](const pb::Empty&, const Bytes&, const Call&) -> Answered<StatusMethod> {
           Answer<pb::StatusResponse> answer;
