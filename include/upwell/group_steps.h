@@ -66,10 +66,11 @@ class GroupSteps {
   std::optional<std::int64_t> latest() const;
   // An array that has yet to publish the step, or null.
   const ArrayInfo* Awaited(std::int64_t step) const;
+  bool lacks_members() const { return lacks_members_; }
 
   // Adds steps to every array, and gives their indices in the first run. docs/cycles.md has the
-  // rules. It reads the labels, and sees the transaction's earlier appends. If the commit fails with
-  // kShapeChanged, another client came first, so list the group and append again.
+  // rules. It reads the labels, and sees the transaction's earlier appends. If the commit fails
+  // with kShapeChanged, another client came first, so list the group and append again.
   Result<Range> Append(const Cluster& cluster, const NewSteps& steps,
                        Transaction& transaction) const;
   // Makes every array that has the dimension at least this long.
@@ -99,7 +100,7 @@ class GroupSteps {
   // Whether it is late, in a run that has a variable which is not.
   bool Follows(const ArrayInfo& array) const;
   const std::string& RunOf(const ArrayInfo& array) const;
-  Status CheckMayFree() const;
+  Status CheckOrdersAll() const;
 
   std::string name_;
   std::string reference_;  // Empty for an array.
@@ -110,6 +111,7 @@ class GroupSteps {
   std::map<std::string, std::string> runs_;  // By group: the one that holds its dimension.
   std::set<std::string> led_runs_;           // Those with a variable that is not late.
   Declarations declared_;
+  std::string inferred_members_;  // A covered group whose members nobody has confirmed, if any.
   bool lacks_members_ = false;
   bool dim_is_declared_ = true;
 };

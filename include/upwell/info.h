@@ -154,7 +154,7 @@ struct NodeStatus {
   std::map<std::string, std::int64_t> counters;
   std::vector<std::string> problems;
   std::vector<std::string> sweeps;
-  std::vector<std::string> advice;  // What would make reads cheaper, in plain words.
+  std::vector<std::string> advice;  // What would make reads cheaper or let data expire, in words.
   std::vector<ClientLoad> loads;    // Of its busiest users and clients.
   std::string machine = {};
 };

@@ -22,6 +22,8 @@ namespace edit {
 struct CreateArray {
   ArraySpec spec;
   std::optional<bool> late = {};  // For a copy of an array: its `ArrayInfo::late`.
+  // The caller chose `spec.order`, so a group that has no `time` has its steps along that.
+  bool orders_group = false;
 };
 struct CreateGroup {
   std::string name;
@@ -150,11 +152,12 @@ struct Attach {
 
 }  // namespace edit
 
-using Edit = std::variant<edit::CreateArray, edit::CreateGroup, edit::Remove, edit::Rename,
-                          edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish,
-                          edit::Unpublish, edit::Retain, edit::Watch, edit::ExpectUnwritten,
-                          edit::ExpectShape, edit::Attach, edit::Take, edit::RetainGroup,
- edit::SetSteps, edit::SetMembers, edit::SetCycles, edit::RetainCycles, edit::Finish>;
+using Edit =
+    std::variant<edit::CreateArray, edit::CreateGroup, edit::Remove, edit::Rename,
+                 edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish, edit::Unpublish,
+                 edit::Retain, edit::Watch, edit::ExpectUnwritten, edit::ExpectShape, edit::Attach,
+                 edit::Take, edit::RetainGroup, edit::SetSteps, edit::SetMembers, edit::SetCycles,
+                 edit::RetainCycles, edit::Finish>;
 
 struct BoxWrite {
   std::uint64_t array = 0;

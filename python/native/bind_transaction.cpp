@@ -116,7 +116,6 @@ void BindTransaction(nb::module_& module) {
       .def_static("of", [](const Listing& listing,
                            const Name& dim) { return Check(GroupSteps::Of(listing, dim)); })
       .def_static("along", &GroupSteps::Along)
-      .def("growing", &GroupSteps::Growing)
       .def_prop_ro("dim", &GroupSteps::dim)
       .def_prop_ro("arrays", &GroupSteps::arrays)
       .def_prop_ro("length", &GroupSteps::length)
@@ -125,7 +124,6 @@ void BindTransaction(nb::module_& module) {
       .def_prop_ro("latest", &GroupSteps::latest)
       .def_prop_ro("withdrawn", &GroupSteps::withdrawn)
       .def("append", Append)
-      .def("check_not_inherited", Blocking(&GroupSteps::CheckNotInherited))
       .def("publish", &GroupSteps::Publish)
       .def("unpublish", &GroupSteps::Unpublish)
       .def("check_unambiguous", Blocking(&GroupSteps::CheckUnambiguous))

@@ -399,26 +399,31 @@ class AppendPlanner {
   std::int64_t next_ = 0;  // The first of the withdrawn steps at the end, or else the end.
 };
 
-}  // namespace
-
-std::vector<ArrayInfo> GroupSteps::arrays() const {
-  std::vector<ArrayInfo> all = ordered_;
-  all.insert(all.end(), others_.begin(), others_.end());
-  return all;
+Status TakesOtherArrays(const std::string& dim) {
+  return Error(Code::kInvalidArgument,
+               "an append takes steps of the arrays that have '{}' in the group's run and members",
+               dim);
 }
+
+}  // namespace
 
 Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,
                                  Transaction& transaction) const {
-  std::set<std::uint64_t> given;
-  for (const auto& [array, cells] : steps.cells) given.insert(array);
-  for (const BoxWrite& write : transaction.writes) given.insert(write.array);
-  const GroupSteps growing = Growing(given);
-  UPWELL_LET(added, growing.AppendToAll(cluster, steps, transaction));
-  if (steps.publish) PublishIfGrown(growing, added, transaction);
-  return added;
+  const std::vector<GroupSteps> runs = Runs();
+  if (runs.size() <= 1) return AppendToRun(cluster, steps, transaction);
+  std::optional<Range> first;
+  auto rest = steps.cells;
+  for (const GroupSteps& run : runs) {
+    NewSteps own{steps.count, {}, steps.step, steps.publish, steps.repeat_labels};
+    for (const ArrayInfo& array : run.arrays()) own.cells.insert(rest.extract(array.id));
+    UPWELL_LET(added, run.AppendToRun(cluster, own, transaction));
+    first = first.value_or(added);
+  }
+  if (!first || !rest.empty()) return TakesOtherArrays(dim_);
+  return *first;
 }
 
-Result<Range> GroupSteps::AppendToAll(const Cluster& cluster, const NewSteps& steps,
+Result<Range> GroupSteps::AppendToRun(const Cluster& cluster, const NewSteps& steps,
                                       Transaction& transaction) const {
   const std::vector<const ArrayInfo*> deciding = Deciding();
   std::vector<SeriesArray> arrays;
@@ -450,21 +455,18 @@ Result<Range> GroupSteps::AppendToAll(const Cluster& cluster, const NewSteps& st
       array.stored = std::move(stored);
     }
   }
-  if (arrays.empty() || given != steps.cells.size() || steps.count < 0) {
-    return Error(Code::kInvalidArgument, "an append takes steps of the arrays that have '{}'",
-                 dim_);
-  }
+  if (arrays.empty() || given != steps.cells.size() || steps.count < 0)
+    return TakesOtherArrays(dim_);
   if (!steps.step && steps.publish && !lacking.empty()) {
     return Error(Code::kInvalidArgument,
                  "an append along '{}' needs exactly the arrays that have it, and lacks '{}'", dim_,
                  fmt::join(lacking, "', '"));
   }
-  if (!steps.step || *steps.step > length() - steps.count) UPWELL_TRY(CheckNotInherited(cluster));
   std::ranges::stable_sort(arrays, {}, [](const SeriesArray& array) {
     return std::ranges::count(array.info->spec.name, '/');
   });
   const bool is_part =
-      name_.empty() && arrays.front().info->spec.name.find('/') != std::string::npos;
+      reference_.empty() && arrays.front().info->spec.name.find('/') != std::string::npos;
   return AppendPlanner(std::move(arrays), steps, is_part).Plan(transaction);
 }
 

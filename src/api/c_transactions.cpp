@@ -73,9 +73,7 @@ Result<std::string> CellOf(const ArraySpec& spec, double time) {
 // Gives the append the step's other times, such as an inner group's, from the transaction's writes.
 Status AddOtherTimes(const GroupSteps& steps, const Transaction& changes, NewSteps& added) {
   const std::int64_t step = *added.step;
-  std::set<std::uint64_t> written;
-  for (const BoxWrite& write : changes.writes) written.insert(write.array);
-  for (const ArrayInfo& array : steps.Growing(written).arrays()) {
+  for (const ArrayInfo& array : steps.arrays()) {
     const bool is_index = IsCoordinate(array.spec, steps.dim());
     if (array.id == steps.coordinate()->id || (!is_index && !IsOtherTime(array.spec, steps.dim())))
       continue;

@@ -3,12 +3,8 @@
 
 #include <random>
 
-#include <thread>
-
-#include "api/cycles.h"
 #include "api/declared_fill.h"
 #include "api/handles.h"
-#include "api/joining.h"
 #include "api/step_labels.h"
 #include "client/catalog/admin.h"
 #include "client/catalog/losses.h"
@@ -135,8 +131,10 @@ Result<Cluster> Cluster::Connect(const std::string& addresses, ConnectOptions op
 
 Result<Array> Cluster::CreateArray(ArraySpec spec) const {
   const std::string name = spec.name;
+  const bool orders_group = !spec.order.empty();
   UPWELL_LET(id, state_->RunChange(CreateAndNote, *state_->named_labels,
-                                   Edit(edit::CreateArray{std::move(spec)})));
+                                   Edit(edit::CreateArray{.spec = std::move(spec),
+                                                          .orders_group = orders_group})));
   auto array = id != 0 ? OpenArray(id) : OpenArray(name);
   return array.ok() ? array : MadeButNotOpened(name, array.status());
 }
@@ -164,8 +162,7 @@ Result<Listing> Cluster::List(const std::string& name, const Snapshot* snapshot,
 }
 
 Result<std::string> Cluster::Prepare(const Transaction& transaction) const {
-  UPWELL_LET(exempting, ExemptOtherDates(state_, transaction));
-  return state_->Run(PrepareChecked, *state_->named_labels, exempting ? *exempting : transaction);
+  return state_->Run(PrepareChecked, *state_->named_labels, transaction);
 }
 
 Result<std::chrono::milliseconds> Cluster::HoldParts(std::chrono::milliseconds age) const {
@@ -176,27 +173,10 @@ Result<std::chrono::milliseconds> Cluster::HoldParts(std::chrono::milliseconds a
 Status Cluster::Commit(const Transaction& transaction) const {
   if (transaction.share && MustMeet(*transaction.share))
     return Commit(WithRunOfProcess(transaction));
-  UPWELL_LET(exempting, ExemptOtherDates(state_, transaction));
-  // Later it is no mere move.
-  if (exempting) UPWELL_TRY(state_->Run(CheckMoveKeepsLabels, transaction));
-  UPWELL_TRY(state_->RunChange(CommitForStatus, *state_->named_labels,
-                               exempting ? *exempting : transaction));
-  if (MayBeginCycle(transaction)) ExpireDueCycles(state_, transaction);
-  return {};
+  return state_->RunChange(CommitForStatus, *state_->named_labels, transaction);
 }
 
 void Cluster::CommitAsync(Transaction transaction, std::function<void(Status)> done) const {
-  // What comes before or after those blocks, which an I/O thread must not.
-  if (MayJoinWindow(*state_, transaction) || MayBeginCycle(transaction)) {
-    try {
-      std::thread([cluster = *this, owned = std::move(transaction), done] {
-        done(cluster.Commit(owned));
-      }).detach();
-    } catch (const std::system_error& error) {
-      done(Error(Code::kUnavailable, "cannot start a thread for the commit: {}", error.what()));
-    }
-    return;
-  }
   state_->RunAsync(
       state_->pool->NextIoNumber(),
       [named = state_->named_labels, owned = WithRunOfProcess(std::move(transaction))](

@@ -10,63 +10,23 @@
 namespace upwell {
 namespace {
 
-// For a dimension that nobody has named. The first one is the ordering one by default, though it
-// may be a map's rows or an ensemble's members, and a group may have several kinds of time.
-Status CheckIsTheTime(const Cluster& cluster, const Listing& listing, const std::string& chosen) {
-  static const auto& kTimes = *new std::regex(R"(t|.*(time|step|date).*)", std::regex::icase);
-  static const auto& kCounters = *new std::regex(
-      R"(dim_\d|.*(hour|day|month|year|lead|frame|record|iter).*)", std::regex::icase);
-  if (chosen == "time") return {};
-  std::map<std::string, std::string> groups;  // One for each dimension that orders variables.
-  for (const ArrayInfo& array : listing.arrays) {
-    const ArraySpec& spec = array.spec;
-    if (spec.scalar) continue;
-    if (std::ranges::count(spec.dims, "time") > 0) groups.emplace("time", ParentOf(spec.name));
-    if (spec.order == chosen || !("/" + spec.name).ends_with("/" + spec.order))
-      groups.emplace(spec.order, ParentOf(spec.name));
-  }
-  const auto is_time = [&](const std::string& dim) {
-    return std::regex_match(dim, kTimes) || cluster.DatesOf(groups.at(dim), dim, {0, 0}).ok();
-  };
-  const bool is_plain = is_time(chosen);
-  if (!is_plain && !std::regex_match(chosen, kCounters)) {
-    return Error(Code::kInvalidArgument,
-                 "the steps of '{0}' run along '{1}', which does not look like time, so nothing "
-                 "was freed; if you mean '{1}', name it as the dimension",
-                 listing.name, chosen);
-  }
-  for (const auto& [dim, group] : groups) {
-    if (dim == chosen || (is_plain && !is_time(dim))) continue;
-    return Error(Code::kInvalidArgument,
-                 "the steps of '{}' may run along '{}' or along '{}', so nothing was freed; name "
-                 "the dimension",
-                 listing.name, chosen, dim);
-  }
-  return {};
-}
-
-// An ensemble's members have the same date at each index, and daily cycles do not.
-Status CheckSameDates(const Cluster& cluster, const std::string& name, const GroupSteps& steps) {
-  static const auto& kDated = *new std::regex(R"(.*(\d{6}|\d{4}\D\d\d).*)");
-  const auto all = steps.Series();
-  std::optional<std::vector<std::string>> first;
-  const std::int64_t length = steps.latest().value_or(steps.length() - 1) + 1;
-  for (const auto& [group, arrays] : all) {
-    bool differs = std::regex_match(group.substr(std::min(name.size(), group.size())), kDated);
-    if (!differs && all.size() > 1 && length > 0) {
-      // The first step and the last that all have.
-      const auto dates = cluster.DatesOf(group, steps.dim(), {0, length, std::max(length - 1, 1L)});
-      if (!dates.ok() && dates.code() != Code::kInvalidArgument) return dates.status();
-      if (dates.ok() && !first) first = *dates;
-      differs = !dates.ok() || *dates != *first;
+// An array is ordered by its first dimension by default, though that may be a map's rows or an
+// ensemble's members. This only ever refuses, and naming the dimension overrules it.
+bool OrdersByTime(const Cluster& cluster, const ArraySpec& spec) {
+  static const auto& kTimes =
+      *new std::regex(R"(t|dim_\d|.*(time|step|date|hour|day|month|year|lead|frame|record|iter).*)",
+                      std::regex::icase);
+  if (spec.order == "time") return true;
+  if (const std::string group = ParentOf(spec.name); !group.empty()) {
+    const auto above = cluster.List(group, nullptr, 0);
+    if (above.ok() && above->groups.contains(group) &&
+        DeclarationsIn(above->groups.at(group)).steps == spec.order) {
+      return true;
     }
-    if (!differs) continue;
-    return Error(Code::kInvalidArgument,
-                 "'{}' holds groups, such as '{}', whose steps may have dates of their own, so "
-                 "nothing was freed; name one of them, drop by date, or retain a number of cycles",
-                 name, group);
   }
-  return {};
+  return std::ranges::count(spec.dims, "time") == 0 &&
+         (std::regex_match(spec.order, kTimes) ||
+          cluster.DatesOf(spec.name, spec.order, {0, 0}).ok());
 }
 
 }  // namespace
@@ -92,25 +52,22 @@ Result<GroupSteps> Cluster::StepsOf(const std::string& group, const std::string&
                                     const Snapshot* snapshot) const {
   UPWELL_LET(listing, List(group, snapshot));
   auto steps = GroupSteps::Of(listing, dim);
-  if (!steps.ok())
-    return Error(Code::kInvalidArgument, "'{}': {}", listing.name, steps.status().message());
-  steps->check_ = [cluster = *this, named = !dim.empty(),
-                   all = std::make_shared<Listing>(std::move(listing))](const GroupSteps& found) {
-    if (!named) UPWELL_TRY(CheckIsTheTime(cluster, *all, found.dim()));
-    return CheckSameDates(cluster, all->name, found);
-  };
+  if (!steps.ok()) return Status(Code::kInvalidArgument, steps.status().message());
+  if (dim.empty() && steps->reference_.empty())
+    steps->dim_is_declared_ = OrdersByTime(*this, steps->ordered_.front().spec);
   return steps;
+}
+
+Result<Transaction> Cluster::PlanRetainCycles(const std::string& group, std::int64_t cycles) const {
+  UPWELL_LET(listing, List(group, nullptr, 0));
+  return Transaction{.edits = {edit::RetainCycles{listing.reference, cycles}}};
 }
 
 Result<Transaction> Cluster::PlanDropDates(const std::string& name, const std::string& dim,
                                            const std::string& first,
                                            const std::string& last) const {
   UPWELL_LET(steps, StepsOf(name, dim));
-  if (dim.empty()) {
-    UPWELL_LET(listing, List(name));
-    UPWELL_TRY(CheckIsTheTime(*this, listing, steps.dim()));
-  }
-  steps.check_ = nullptr;  // Dates say which steps are meant in each inner group.
+  steps.inferred_members_.clear();  // Dates say which steps are meant in each of them.
   Transaction transaction;
   UPWELL_TRY(steps.Drop(0, 0, transaction));
   for (const auto& [group, arrays] : steps.Series()) {

@@ -1,7 +1,6 @@
 #include "upwell/group_steps.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
 #include <map>
 
 #include "api/dropping.h"
@@ -11,17 +10,11 @@
 #include "grid/labels.h"
 #include "grid/reference.h"
 #include "log/catalog_rules.h"
-#include "log/own_steps.h"
-#include "log/users.h"
-#include "log/windows.h"
+#include "log/cover.h"
 #include "upwell/upwell.h"
 
 namespace upwell {
 namespace {
-
-std::string Sibling(const std::string& group, const std::string& name) {
-  return group.empty() ? name : group + "/" + name;
-}
 
 bool Has(const ArrayInfo& array, const std::string& dim) {
   return !array.spec.scalar && std::ranges::count(array.spec.dims, dim) > 0;
@@ -32,52 +25,44 @@ std::int64_t LengthOf(const ArrayInfo& array, const std::string& dim) {
 }
 
 bool IsNamedAfter(const ArrayInfo& array, const std::string& dim) {
-  return array.spec.name == Sibling(ParentOf(array.spec.name), dim);
+  return ("/" + array.spec.name).ends_with("/" + dim);
 }
 
-std::map<std::string, StepsInGroup> StepsByGroup(const Listing& listing, const std::string& dim) {
-  std::map<std::string, StepsInGroup> groups;
-  for (const ArrayInfo& array : listing.arrays) {
-    if (Has(array, dim)) groups[ParentOf(array.spec.name)].length = LengthOf(array, dim);
-  }
-  groups.erase("");  // Arrays outside groups share nothing.
-  for (const auto& [group, attributes] : listing.groups)
-    groups[group].is_marked = attributes.contains(OwnStepsKey(dim));
-  return groups;
+// Empty unless it is the listing of a group. One that was put together by hand may have no name.
+std::string ListedGroup(const Listing& listing) {
+  const bool is_named = !listing.name.empty() || listing.groups.empty();
+  const std::string name = is_named ? listing.name : listing.groups.begin()->first;
+  return listing.groups.contains(name) ? name : "";
 }
 
-// A mask or a coordinate is ordered by some dimension too, so the candidates are ranked: "time"
-// first, then other times, then a dimension that orders every array that has it, then that of the
-// largest arrays.
-Result<std::string> ChooseDim(const Listing& listing) {
-  struct Ranking {
-    bool is_just_time = false;
-    bool is_time = false;
-    bool orders_all = true;
-    std::size_t ranks = 0;
-    auto operator<=>(const Ranking&) const = default;
-  };
-  std::map<std::string, Ranking> candidates;
+// Why no array of the listing takes part in the group's calls along `dim`.
+Status NoSteps(const Listing& listing, const std::string& dim, bool has_members) {
+  const std::string group = ListedGroup(listing);
+  const ArrayInfo* inner = nullptr;
+  const ArrayInfo* other = nullptr;
   for (const ArrayInfo& array : listing.arrays) {
-    if (array.spec.scalar) continue;
-    const std::string& order = array.spec.order;
-    candidates[order].ranks += array.spec.dims.size();
-    candidates[order].is_just_time |= order == "time" && !IsNamedAfter(array, order);
-    candidates[order].is_time |=
-        boost::icontains(order, "time") || (IsNamedAfter(array, order) && HoldsTimes(array.spec));
-  }
-  for (const ArrayInfo& array : listing.arrays) {
-    for (const std::string& dim : array.spec.dims) {
-      if (dim != array.spec.order && candidates.contains(dim)) candidates[dim].orders_all = false;
+    const ArraySpec& spec = array.spec;
+    if (spec.scalar || spec.name.find("/.", group.size()) != std::string::npos) continue;
+    if (ParentOf(spec.name) != group && !has_members) {
+      if (inner == nullptr || spec.order == dim) inner = &array;
+    } else if (!IsNamedAfter(array, spec.order) && spec.order != dim &&
+               (other == nullptr || array.latest)) {
+      other = &array;
     }
   }
-  if (candidates.empty()) return Status(Code::kNotFound, "the group has no arrays with steps");
-  const auto ranking_of = &decltype(candidates)::value_type::second;
-  const auto best = std::ranges::max_element(candidates, {}, ranking_of);
-  if (std::ranges::count(candidates, best->second, ranking_of) == 1) return best->first;
-  return Error(Code::kInvalidArgument,
-               "the group's arrays are ordered by several dimensions; name one, such as '{}'",
-               best->first);
+  const std::string lack = fmt::format("'{}' has no steps along '{}'", listing.name, dim);
+  if (inner != nullptr && (other == nullptr || inner->spec.order == dim)) {
+    return Error(Code::kInvalidArgument,
+                 "{}, and no members; call it on an inner group such as '{}', or say with "
+                 "set_members which of them it covers",
+                 lack, ParentOf(inner->spec.name));
+  }
+  if (other == nullptr) return Error(Code::kNotFound, "{} yet", lack);
+  const bool has_begun = inner != nullptr || (other->latest && ParentOf(other->spec.name) == group);
+  return Error(has_begun ? Code::kInvalidArgument : Code::kNotFound,
+               "{0}; if they run along '{1}', say so with steps='{1}' or set_steps, or name that "
+               "dimension in the call",
+               lack, other->spec.order);
 }
 
 }  // namespace
@@ -93,57 +78,96 @@ std::set<std::uint64_t> LabelsOf(const Listing& listing, const std::string& dim)
   return labels;
 }
 
+std::vector<std::string> MembersOf(const Listing& listing) {
+  const std::string group = ListedGroup(listing);
+  const ListingTree tree(listing);
+  std::vector<std::string> members = Cover(tree).MembersOf(group);
+  for (std::string& member : members) member.erase(0, group.size() + 1);
+  return members;
+}
+
 Result<GroupSteps> GroupSteps::Of(const Listing& listing, const std::string& dim) {
-  UPWELL_LET(chosen, dim.empty() ? ChooseDim(listing) : dim);
+  std::string chosen = dim;
+  if (const std::string group = ListedGroup(listing); chosen.empty() && !group.empty()) {
+    const ListingTree tree(listing);
+    chosen = Cover(tree).StepsDimOf(group);
+  } else if (chosen.empty()) {
+    chosen = listing.arrays.size() == 1 ? listing.arrays.front().spec.order : "time";
+  }
   GroupSteps steps = Along(listing, chosen);
   if (!steps.ordered_.empty()) return steps;
-  return Error(Code::kNotFound, "none of the group's arrays is ordered by '{}'", chosen);
+  const Declarations& declared = steps.declared_;
+  return NoSteps(listing, chosen, !declared.members.empty() || !declared.cycle_members.empty());
 }
 
 GroupSteps GroupSteps::Along(const Listing& listing, const std::string& dim) {
   GroupSteps steps;
   steps.dim_ = dim;
-  if (!listing.groups.empty()) steps.name_ = listing.groups.begin()->first;
-  auto groups = StepsByGroup(listing, dim);
-  const auto steps_in = [&groups](const std::string& group) { return groups[group]; };
-  for (const ArrayInfo& array : listing.arrays) {
-    if (array.retained_steps) steps.retaining_.push_back(array.id);
-    if (!Has(array, dim) || !SharesSteps(array.spec.name, LengthOf(array, dim), "", steps_in))
-      continue;
-    (array.spec.order == dim ? steps.ordered_ : steps.others_).push_back(array);
+  const std::string group = ListedGroup(listing);
+  steps.name_ = group.empty() && listing.arrays.size() == 1 ? listing.arrays[0].spec.name : group;
+  if (!group.empty()) {
+    const auto id = listing.group_ids.find(group);
+    steps.reference_ = Reference{group, id != listing.group_ids.end() ? id->second : 0}.Text();
+    steps.declared_ = DeclarationsIn(listing.groups.at(group));
   }
+  const ListingTree tree(listing);
+  Cover cover(tree);
   steps.labels_ = LabelsOf(listing, dim);
-  steps.has_leader_ = std::ranges::any_of(steps.ordered_, [&](const ArrayInfo& array) {
-    return !array.late && !steps.labels_.contains(array.id);
-  });
-  for (const auto& [group, attributes] : listing.groups) {
-    if (steps.groups_.empty() || attributes.contains(kSharedWindowKey))
-      steps.groups_.push_back(
-          Reference{group, listing.group_ids.contains(group) ? listing.group_ids.at(group) : 0}
-              .Text());
+  std::map<std::string, std::set<std::string>> coverers;
+  std::set<std::string> with_steps;  // The groups that cover a variable.
+  for (const ArrayInfo& array : listing.arrays) {
+    if (!Has(array, dim)) continue;
+    const std::string parent = ParentOf(array.spec.name);
+    const auto [own, is_new] = coverers.try_emplace(parent);
+    if (is_new) own->second = cover.CoverersOf(parent, dim);
+    if (!group.empty() && !own->second.contains(group)) continue;
+    if (is_new) steps.runs_[parent] = tree.RunOf(parent, dim);
+    (array.spec.order == dim ? steps.ordered_ : steps.others_).push_back(array);
+    if (array.spec.order != dim || steps.labels_.contains(array.id)) continue;
+    with_steps.insert(own->second.begin(), own->second.end());
+    if (!array.late) steps.led_runs_.insert(steps.RunOf(array));
+  }
+  const auto has_steps = [&](const std::string& member) { return with_steps.contains(member); };
+  for (const auto& [name, attributes] : listing.groups) {
+    if (name != group && !has_steps(name)) continue;
+    const Declarations declared = DeclarationsIn(attributes);
+    if (declared.members_are_inferred && steps.inferred_members_.empty())
+      steps.inferred_members_ = name;
+    if (std::ranges::count_if(cover.CycleMembersOf(name), has_steps) < declared.cycle_member_count)
+      steps.lacks_members_ = true;
   }
   return steps;
 }
 
-GroupSteps GroupSteps::Growing(const std::set<std::uint64_t>& given) const {
-  GroupSteps growing = *this;
-  if (length() > 0) return growing;
-  const std::vector<ArrayInfo> all = arrays();
-  for (const ArrayInfo& coordinate : ordered_) {
-    const std::string group = ParentOf(coordinate.spec.name);
-    const auto is_inside = [&](const ArrayInfo& array) { return IsWithin(array.spec.name, group); };
-    const auto is_given = [&](const ArrayInfo& a) { return is_inside(a) && given.contains(a.id); };
-    const auto is_above = [&](const ArrayInfo& array) {
-      return IsWithin(ParentOf(group), ParentOf(array.spec.name));
-    };
-    if (!IsNamedAfter(coordinate, dim_) || group.empty() || std::ranges::none_of(all, is_above) ||
-        std::ranges::any_of(all, is_given)) {
-      continue;
+const std::string& GroupSteps::RunOf(const ArrayInfo& array) const {
+  return runs_.at(ParentOf(array.spec.name));
+}
+
+std::vector<ArrayInfo> GroupSteps::arrays() const {
+  std::vector<ArrayInfo> all = ordered_;
+  all.insert(all.end(), others_.begin(), others_.end());
+  return all;
+}
+
+std::vector<GroupSteps> GroupSteps::Runs() const {
+  std::map<std::string, GroupSteps> by_holder;
+  for (const auto arrays : {&GroupSteps::ordered_, &GroupSteps::others_}) {
+    for (const ArrayInfo& array : this->*arrays) {
+      const std::string& holder = RunOf(array);
+      GroupSteps& run = by_holder[holder];
+      run.name_ = reference_.empty() ? name_ : holder;
+      run.reference_ = reference_.empty() || holder == name_ ? reference_ : holder;
+      run.dim_ = dim_;
+      (run.*arrays).push_back(array);
+      run.runs_[ParentOf(array.spec.name)] = holder;
+      if (labels_.contains(array.id)) run.labels_.insert(array.id);
+      if (led_runs_.contains(holder)) run.led_runs_.insert(holder);
     }
-    std::erase_if(growing.ordered_, is_inside);
-    std::erase_if(growing.others_, is_inside);
   }
-  return growing;
+  std::vector<GroupSteps> runs;
+  runs.reserve(by_holder.size());
+  for (auto& [holder, run] : by_holder) runs.push_back(std::move(run));
+  return runs;
 }
 
 std::int64_t GroupSteps::length() const {
@@ -173,7 +197,9 @@ std::vector<const ArrayInfo*> GroupSteps::Deciding() const {
   return deciding;
 }
 
-bool GroupSteps::Follows(const ArrayInfo& array) const { return array.late && has_leader_; }
+bool GroupSteps::Follows(const ArrayInfo& array) const {
+  return array.late && led_runs_.contains(RunOf(array));
+}
 
 std::vector<Range> GroupSteps::withdrawn() const {
   RangeSet steps;
@@ -185,20 +211,13 @@ std::vector<Range> GroupSteps::withdrawn() const {
 
 std::vector<Range> GroupSteps::published() const {
   RangeSet common;
-  common.Add(0, kMaxExtent);
-  for (const ArrayInfo* array : Deciding()) {
-    std::int64_t gap_start = 0;
-    for (const Range& run : array->published) {
-      common.Remove(std::exchange(gap_start, run.stop), run.start);
-    }
-    common.Remove(gap_start, kMaxExtent);
-  }
+  if (!lacks_members_) common.Add(0, kMaxExtent);
+  for (const ArrayInfo* array : Deciding()) common.Intersect(RangeSet::Of(array->published));
   return common.Ranges();
 }
 
 std::vector<Range> GroupSteps::readable() const {
-  RangeSet kept;
-  for (const Range& run : published()) kept.Add(run.start, run.stop);
+  RangeSet kept = RangeSet::Of(published());
   for (const ArrayInfo& array : ordered_) {
     for (const Range& run : array.dropped) kept.Remove(run.start, run.stop);
   }
@@ -218,29 +237,6 @@ const ArrayInfo* GroupSteps::Awaited(std::int64_t step) const {
   return nullptr;
 }
 
-Status GroupSteps::CheckNotInherited(const Cluster& cluster) const {
-  if (ordered_.empty() && others_.empty()) return {};
-  const std::int64_t own = LengthOf((ordered_.empty() ? others_ : ordered_).front(), dim_);
-  if (own == 0 && coordinate() != nullptr) return {};  // See `Growing`.
-  for (std::string above = ParentOf(name_); !above.empty(); above = ParentOf(above)) {
-    const auto listing = cluster.List(above, nullptr, 1);
-    if (listing.code() == Code::kPermissionDenied) continue;  // Nor can the caller open that tree.
-    UPWELL_TRY(listing);
-    auto groups = StepsByGroup(*listing, dim_);
-    const auto is_marked = [this](const auto& group) {
-      return group.second.is_marked && IsWithin(name_, group.first);
-    };
-    const std::optional<std::int64_t> length = std::exchange(groups[above], {}).length;
-    if (std::ranges::any_of(groups, is_marked) || length.value_or(own) != own) break;
-    if (!length) continue;
-    return Error(Code::kInvalidArgument,
-                 "'{0}' shares '{1}' with '{2}', which would no longer open as a tree; add the "
-                 "steps to '{2}' and its groups at once",
-                 name_, dim_, above);
-  }
-  return {};
-}
-
 void GroupSteps::Grow(std::int64_t length, Transaction& transaction) const {
   for (const auto* arrays : {&ordered_, &others_}) {
     for (const ArrayInfo& array : *arrays) {
@@ -254,20 +250,8 @@ void GroupSteps::Grow(std::int64_t length, Transaction& transaction) const {
 }
 
 void GroupSteps::Publish(std::int64_t step, Transaction& transaction) const {
-  const GroupSteps growing = Growing({});
-  for (const ArrayInfo& array : growing.ordered_) {
-    transaction.edits.emplace_back(edit::Publish{array.id, step, 1, Follows(array)});
-  }
-  if (step < kMaxExtent) PublishIfGrown(growing, {step, step + 1}, transaction);
-}
-
-void GroupSteps::PublishIfGrown(const GroupSteps& growing, const Range& steps,
-                                Transaction& transaction) const {
-  if (growing.ordered_.size() == ordered_.size() || steps.count() == 0) return;
   for (const ArrayInfo& array : ordered_) {
-    if (std::ranges::count(growing.ordered_, array.id, &ArrayInfo::id) > 0) continue;
-    transaction.edits.emplace_back(edit::Publish{
-        .array = array.id, .step = steps.start, .count = steps.count(), .if_grown = true});
+    transaction.edits.emplace_back(edit::Publish{array.id, step, 1, Follows(array)});
   }
 }
 
@@ -278,52 +262,65 @@ void GroupSteps::Unpublish(std::int64_t step, Transaction& transaction) const {
 }
 
 std::map<std::string, std::vector<const ArrayInfo*>> GroupSteps::Series() const {
-  std::set<std::string> with_steps;
-  std::set<std::string> with_coordinate;
-  for (const ArrayInfo& array : ordered_) {
-    with_steps.insert(ParentOf(array.spec.name));
-    if (IsNamedAfter(array, dim_)) with_coordinate.insert(ParentOf(array.spec.name));
-  }
   std::map<std::string, std::vector<const ArrayInfo*>> series;
   for (const ArrayInfo& array : ordered_) {
-    if (labels_.contains(array.id)) continue;
-    std::string owner = ParentOf(array.spec.name);
-    for (std::string group = owner; !group.empty() && !with_coordinate.contains(owner);) {
-      group = ParentOf(group);
-      if (with_steps.contains(group)) owner = group;
-    }
-    series[groups_.empty() ? array.spec.name : owner].push_back(&array);
+    if (!labels_.contains(array.id))
+      series[reference_.empty() ? array.spec.name : RunOf(array)].push_back(&array);
   }
   return series;
 }
 
-Status GroupSteps::Drop(std::int64_t start, std::int64_t stop, Transaction& transaction) const {
-  UPWELL_TRY(CheckUnambiguous());
+Status GroupSteps::CheckUnambiguous() const {
+  if (!dim_is_declared_) {
+    return Error(Code::kInvalidArgument,
+                 "the steps of '{0}' run along '{1}', which does not look like time, so nothing "
+                 "was freed; if you mean '{1}', name it as the dimension",
+                 name_, dim_);
+  }
+  if (inferred_members_.empty()) return {};
+  return Error(
+      Code::kInvalidArgument,
+      "the members of '{}' were inferred by release 0.4.0 and may have dates of their own, "
+      "so nothing was freed; confirm them with set_members, or drop by date",
+      inferred_members_);
+}
+
+Status GroupSteps::CheckOrdersAll() const {
   for (const ArrayInfo& array : others_) {
     if (labels_.contains(array.id)) continue;
     return Error(Code::kInvalidArgument,
                  "'{}' drops steps along its ordering dimension '{}', not along '{}'",
                  array.spec.name, array.spec.order, dim_);
   }
+  return {};
+}
+
+Status GroupSteps::Drop(std::int64_t start, std::int64_t stop, Transaction& transaction) const {
+  UPWELL_TRY(CheckUnambiguous());
+  UPWELL_TRY(CheckOrdersAll());
   if (start == stop) return {};
-  for (const auto& [group, arrays] : Series()) AddDrops(arrays, start, stop, transaction);
+  const auto series = Series();
+  std::int64_t longest = 0;
+  for (const ArrayInfo& array : ordered_) longest = std::max(longest, LengthOf(array, dim_));
+  for (const auto& [group, arrays] : series) {
+    // A member may be shorter than the others. Past them all, the log refuses the drop.
+    const std::int64_t end = stop <= longest ? std::min(stop, LengthOf(*arrays[0], dim_)) : stop;
+    if (start < end || end == stop) AddDrops(arrays, start, end, transaction);
+  }
   return {};
 }
 
 Status GroupSteps::Retain(std::int64_t steps, Transaction& transaction) const {
-  if (steps != 0) UPWELL_TRY(CheckUnambiguous());
-  for (const std::string& group : groups_) {
-    edit::SetAttributes mark{.group = group, .erase = {kSharedWindowKey}};
-    if (steps != 0 && group == groups_.front())
-      mark.set[kSharedWindowKey] = SharedWindow(steps, dim_);
-    if (!group.empty()) transaction.edits.emplace_back(std::move(mark));
+  // Where 0.4.0 has set a window, it has compared the members' dates.
+  const bool was_compared = inferred_members_ == name_ && declared_.retained_steps > 0;
+  if (steps != 0 && !was_compared) UPWELL_TRY(CheckUnambiguous());
+  if (!reference_.empty()) {
+    transaction.edits.emplace_back(edit::RetainGroup{reference_, dim_, steps});
+    return {};
   }
   for (const ArrayInfo& array : ordered_) {
-    if (steps != 0 && !labels_.contains(array.id))
+    if (steps == 0 || !labels_.contains(array.id))
       transaction.edits.emplace_back(edit::Retain{array.id, steps});
-  }
-  for (const std::uint64_t array : retaining_) {
-    if (steps == 0) transaction.edits.emplace_back(edit::Retain{array, 0});
   }
   return {};
 }

@@ -7,7 +7,7 @@ namespace {
 
 using Timeout = std::optional<std::chrono::milliseconds>;
 
-// A group that has no arrays yet gives nothing to wait on.
+// A group that has no arrays yet, or lacks members, gives nothing to wait on.
 constexpr Duration kEmptyGroupPoll = 50ms;
 
 // Each round waits for one array, and then looks at all again: a step may have been withdrawn from
@@ -20,9 +20,10 @@ Task<Status> AwaitGroupStep(Client& client, const std::string& group, const std:
     const auto steps = GroupSteps::Of(listing, dim);
     if (!steps.ok() && steps.code() != Code::kNotFound) co_return steps.status();
     const ArrayInfo* awaited = steps.ok() ? steps->Awaited(step) : nullptr;
-    if (steps.ok() && awaited == nullptr) co_return Status();
+    if (steps.ok() && awaited == nullptr && !steps->lacks_members()) co_return Status();
     if (Now() >= until) {
-      co_return Error(Code::kTimedOut, "step {} of '{}' is not published yet", step, group);
+      co_return Error(Code::kTimedOut, "step {} of '{}' is not published yet{}", step, listing.name,
+                      steps.ok() ? "" : ": " + steps.status().message());
     }
     if (awaited == nullptr) {
       co_await SleepUntil(std::min(until, Now() + kEmptyGroupPoll));

@@ -6,7 +6,7 @@
 #include "client/catalog/admin.h"
 #include "config/quantity.h"
 #include "log/catalog_rules.h"
-#include "log/windows.h"
+#include "log/declarations.h"
 #include "node/operator/inspect_methods.h"
 #include "report/json.h"
 #include "report/table.h"

@@ -25,6 +25,11 @@ void AddTo(PersistentMap<Key, std::int64_t>& counts, Key key, std::int64_t chang
   count == 0 ? counts.Erase(key) : counts.Set(std::move(key), count);
 }
 
+bool HasOldRetention(const Attributes& group) {
+  return (group.contains(kRetainedCyclesKey) && !group.contains(kCyclesKey)) ||
+         (group.contains(kSharedWindowKey) && group.contains(kInferredMembersKey));
+}
+
 int DepthOf(const std::string& name) {
   return name.empty() ? 0 : 1 + static_cast<int>(std::ranges::count(name, '/'));
 }
@@ -190,14 +195,13 @@ void Catalog::PutGroup(const std::string& name, std::shared_ptr<const Attributes
     charge_bytes_ -= ChargeFor(name, **old);
     digest_ -= DigestOf(name, **old);
     if (const std::uint64_t id = GroupIdIn(**old); id != 0) group_names_.Erase(id);
-    if ((*old)->contains(kRetainedCyclesKey)) with_paused_cycles_.Erase(name);
+    if (HasOldRetention(**old)) with_old_retention_.Erase(name);
   }
   if (!attributes) return groups.Erase(name);
   charge_bytes_ += ChargeFor(name, *attributes);
   digest_ += DigestOf(name, *attributes);
   if (const std::uint64_t id = GroupIdIn(*attributes); id != 0) group_names_.Set(id, name);
-  if (attributes->contains(kRetainedCyclesKey) && !attributes->contains(kCyclesKey))
- with_paused_cycles_.Set(name, true);
+  if (HasOldRetention(*attributes)) with_old_retention_.Set(name, true);
   groups.Set(name, std::move(attributes));
 }
 

@@ -148,8 +148,8 @@ class Catalog {
   const PersistentMap<ArrayId, bool>& with_layouts() const { return with_layouts_; }
   // By id. See log/references.h.
   const PersistentMap<std::uint64_t, std::string>& group_names() const { return group_names_; }
-  // The groups that were told to retain cycles before level 5, and have yet to declare them.
-  const PersistentMap<std::string, bool>& with_paused_cycles() const { return with_paused_cycles_; }
+  // The groups whose retention is from before level 5, and may wait for a declaration.
+  const PersistentMap<std::string, bool>& with_old_retention() const { return with_old_retention_; }
   // Leaves out the hidden copies that hold second layouts.
   std::size_t CountVisibleArrays() const;
   // Equal for equal catalogs. Takes constant time.
@@ -176,7 +176,7 @@ class Catalog {
   CatalogHistory history_;
   PersistentMap<ArrayId, bool> with_layouts_;
   PersistentMap<std::uint64_t, std::string> group_names_;
-  PersistentMap<std::string, bool> with_paused_cycles_;
+  PersistentMap<std::string, bool> with_old_retention_;
   std::uint64_t digest_ = 0;
   PersistentMap<std::string, std::int64_t> unnamed_snapshots_;  // How many, by owner.
   std::int64_t copies_ = 0;                                     // Snapshots that have one.

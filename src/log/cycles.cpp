@@ -233,7 +233,8 @@ Result<std::set<std::string>> NoteFinishedCycles(CatalogDraft& draft,
       if (std::exchange(finish, judged) != judged) UPWELL_TRY(SetFinish(draft, cycle, judged));
     }
     // Cycles that move with their group have not been finished anew.
-    const bool is_new = draft.extracted().contains(cycle) || FinishOf(draft.before(), cycle).empty();
+    const bool is_new =
+        draft.extracted().contains(cycle) || FinishOf(draft.before(), cycle).empty();
     if (!finish.empty() && is_new && draft.KeepsGroup(ParentOf(cycle)))
       groups.insert(ParentOf(cycle));
   }

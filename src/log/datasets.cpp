@@ -14,6 +14,21 @@
 
 namespace upwell {
 
+std::vector<std::string> PausedRetention(const Catalog& catalog, const Rights& rights) {
+  constexpr std::size_t kMostNamed = 20;
+  std::vector<std::string> notes;
+  for (const auto& [group, unused] : catalog.with_old_retention()) {
+    if (notes.size() >= kMostNamed) break;
+    if (!rights.MayRead(group)) continue;
+    const Declarations declared = DeclarationsIn(*catalog.groups.at(group));
+    if (declared.retained_cycles > 0 && !declared.cycles)
+      notes.push_back(fmt::format("the cycles of '{}' do not expire until set_cycles", group));
+    if (AwaitsMembers(catalog, group))
+      notes.push_back(fmt::format("the window of '{}' does not move until set_members", group));
+  }
+  return notes;
+}
+
 Status DatasetEditor::Declare(const pb::Edit::Declare& edit) {
   if (edit.has_finish()) return FinishCycle(draft_, edit.name());
   const auto* group = draft_.now().groups.Get(edit.name());

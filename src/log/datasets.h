@@ -14,6 +14,10 @@ struct Expiry {
   std::set<std::string> cycles = {};
 };
 
+// In plain words, each retention from before level 5 that frees nothing until somebody declares
+// what it covers.
+std::vector<std::string> PausedRetention(const Catalog& catalog, const Rights& rights);
+
 // Groups are remembered by their ids, since a later edit of the change may rename them.
 class DatasetEditor {
  public:

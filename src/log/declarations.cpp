@@ -64,7 +64,8 @@ Status DeclareCycles(const pb::Edit::Declare::Cycles& cycles, Attributes& attrib
     return {Code::kInvalidArgument,
             "a cycle would be finished by its first member alone; give the count of its members"};
   }
-  attributes[kCyclesKey] = fmt::format("{}\n{}\n{}", rule.format, rule.steps, CycleMembersText(rule));
+  attributes[kCyclesKey] =
+      fmt::format("{}\n{}\n{}", rule.format, rule.steps, CycleMembersText(rule));
   return {};
 }
 

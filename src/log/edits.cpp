@@ -126,7 +126,8 @@ class Editor {
         return Status();
       }));
     }
-    for (const std::string& cycle : expiry.cycles) std::ignore = draft_.Delete(cycle);  // It may lie in another.
+    for (const std::string& cycle : expiry.cycles)
+      std::ignore = draft_.Delete(cycle);  // It may lie in another.
     return {};
   }
 
@@ -192,11 +193,12 @@ class Editor {
       case pb::Edit::kRemoveLayout:
         return RemoveLayout(ArrayId{edit.remove_layout()});
       case pb::Edit::kClaimSteps:
-        return draft_.Revise(edit.claim_steps().array(),
-                      [&](ArrayEntry& array) { return ClaimSteps(array, edit.claim_steps()); });
+        return draft_.Revise(edit.claim_steps().array(), [&](ArrayEntry& array) {
+          return ClaimSteps(array, edit.claim_steps());
+        });
       case pb::Edit::kEndClaim:
         return draft_.Revise(edit.end_claim().array(),
-                      [&](ArrayEntry& array) { return EndClaim(array, edit.end_claim()); });
+                             [&](ArrayEntry& array) { return EndClaim(array, edit.end_claim()); });
       case pb::Edit::kTakeSnapshot:
         return TakeSnapshot(edit.take_snapshot());
       case pb::Edit::kReleaseSnapshotByName:
@@ -481,8 +483,8 @@ class Editor {
   std::shared_ptr<const Catalog> CopyOf(const std::string& name) const {
     const Subtree tree = Below(catalog_, name);
     auto copy = std::make_shared<Catalog>();
-    for (const auto& array : tree.arrays) copy->draft_.Put(array);
-    for (const auto& [group, attributes] : tree.groups) copy->draft_.PutGroup(group, attributes);
+    for (const auto& array : tree.arrays) copy->Put(array);
+    for (const auto& [group, attributes] : tree.groups) copy->PutGroup(group, attributes);
     return copy;
   }
 
@@ -581,8 +583,9 @@ bool EditsCatalog(const pb::Change& change) {
 }
 
 bool MayVisitCatalog(const pb::Change& change) {
-  return std::ranges::any_of(
-      change.edits(), [](const pb::Edit& edit) { return edit.has_remove() || edit.has_rename() || edit.has_declare(); });
+  return std::ranges::any_of(change.edits(), [](const pb::Edit& edit) {
+    return edit.has_remove() || edit.has_rename() || edit.has_declare();
+  });
 }
 
 Status CheckShape(Level level, const Catalog& catalog, const pb::Edit::ExpectShape& expected) {

@@ -219,8 +219,8 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                 .late = entry.late(),
                 .unlabelled = DecodeRuns(entry.unlabelled()),
                 .withdrawals = std::move(withdrawals)},
-.window_group = entry.window_group(),
-.own_window = entry.own_window()};
+      .window_group = entry.window_group(),
+      .own_window = entry.own_window()};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

@@ -116,8 +116,9 @@ constexpr std::array kCycleFields{CycleField{'Y', 4, 0, 9999}, CycleField{'m', 2
 
 Status CheckPattern(std::string_view pattern) {
   UPWELL_TRY(CheckName(pattern));
-  if (std::ranges::all_of(PartsOfPath(pattern),
-                          [](const std::string& part) { return ParsePatternPart(part).has_value(); }))
+  if (std::ranges::all_of(PartsOfPath(pattern), [](const std::string& part) {
+        return ParsePatternPart(part).has_value();
+      }))
     return {};
   return Error(Code::kInvalidArgument,
                "the pattern '{}' has a '[' that is not closed, or ends with a backslash", pattern);

@@ -13,8 +13,8 @@
 
 namespace upwell {
 
-// `*` stands for any characters, `?` for one, and `[a-z]` or `[!a-z]` for one of a set. None of them
-// matches a slash or a leading dot. A backslash makes the next character plain.
+// `*` stands for any characters, `?` for one, and `[a-z]` or `[!a-z]` for one of a set. None of
+// them matches a slash or a leading dot. A backslash makes the next character plain.
 Status CheckPattern(std::string_view pattern);
 bool FitsPattern(std::string_view path, std::string_view pattern);
 // The one path that fits, if the pattern has no wildcard.

@@ -141,10 +141,11 @@ class RunSettler {
       }
       if (is_written && now_.HasCoordinate(holder, dim) && now_.HasDim(former, dim) &&
           Cover(before_).StepsDimOf(former) == dim) {
-        return Error(Code::kInvalidArgument,
-                     "'{0}' has written steps of the '{1}' of '{2}', so '{3}' cannot get a '{1}' of "
-                     "its own; make a coordinate before its variables, or put both in a new group",
-                     group, dim, former, holder);
+        return Error(
+            Code::kInvalidArgument,
+            "'{0}' has written steps of the '{1}' of '{2}', so '{3}' cannot get a '{1}' of "
+            "its own; make a coordinate before its variables, or put both in a new group",
+            group, dim, former, holder);
       }
     }
     if (agrees) return {};

@@ -22,6 +22,10 @@ std::string PathInWindow(const Catalog& catalog, const ArrayEntry& array) {
              : "";
 }
 
+bool IsHiddenIn(const std::string& group, const ArrayEntry& array) {
+  return array.spec.name.find("/.", group.size()) != std::string::npos;
+}
+
 class WindowAssigner {
  public:
   explicit WindowAssigner(CatalogDraft& draft) : draft_(draft) {}
@@ -41,7 +45,8 @@ class WindowAssigner {
     }
     const std::string path = PathInWindow(draft_.now(), newcomer);
     const auto old = draft_.before().Find(newcomer.id());
-    const bool came_with_window = old && !path.empty() && path == PathInWindow(draft_.before(), *old);
+    const bool came_with_window =
+        old && !path.empty() && path == PathInWindow(draft_.before(), *old);
     return came_with_window ? Status() : Review(newcomer);
   }
 
@@ -129,10 +134,8 @@ std::string WindowGroupOf(const Catalog& catalog, const std::string& array) {
 WindowFinder::Window WindowFinder::For(const ArrayEntry& array) {
   const ArraySpec& spec = array.spec;
   const std::string owner = WindowGroupOf(catalog_, spec.name);
-  if (owner.empty() || spec.scalar || array.original != ArrayId{} ||
-      spec.name.find("/.", owner.size()) != std::string::npos) {
+  if (owner.empty() || spec.scalar || array.original != ArrayId{} || IsHiddenIn(owner, array))
     return {};
-  }
   const auto [known, is_new] = windows_.try_emplace({ParentOf(spec.name), spec.order});
   if (is_new && cover_.CoverersOf(ParentOf(spec.name), spec.order).contains(owner)) {
     const Attributes& attributes = *catalog_.groups.at(owner);
@@ -148,6 +151,24 @@ bool WindowFinder::IsLabel(const ArrayEntry& array) {
   const auto [labels, is_new] = labels_.try_emplace({group, array.spec.order});
   if (is_new) labels->second = StepLabels(DatasetIn(catalog_, group), array.spec.order);
   return labels->second.contains(array.spec.name);
+}
+
+bool WindowFinder::IsUndecided(const ArrayEntry& array) {
+  if (array.own_window || array.window_group != 0 || !IsVariableOfGroup(array)) return false;
+  const std::string owner = WindowGroupOf(catalog_, array.spec.name);
+  if (owner.empty() || IsHiddenIn(owner, array)) return false;
+  const Declarations declared = DeclarationsIn(*catalog_.groups.at(owner));
+  return declared.retained_steps > 0 && declared.retained_dim == array.spec.order &&
+         !IsLabel(array);
+}
+
+bool AwaitsMembers(const Catalog& catalog, const std::string& group) {
+  if (!catalog.groups.at(group)->contains(kInferredMembersKey)) return false;
+  WindowFinder finder(catalog);
+  return std::ranges::any_of(Below(catalog, group).arrays, [&](const auto& array) {
+    return finder.IsUndecided(*array) && WindowGroupOf(catalog, array->spec.name) == group &&
+           finder.For(*array).group == 0;
+  });
 }
 
 void ShareNearestWindow(const Catalog& catalog, ArrayEntry& array) {
@@ -174,7 +195,7 @@ Status KeepRestored(CatalogDraft& draft, const std::string& name) {
 }
 
 Status AssignWindows(CatalogDraft& draft, const std::set<std::string>& retaining,
- const std::set<std::string>& regrouped) {
+                     const std::set<std::string>& regrouped) {
   WindowAssigner assigner(draft);
   std::set<std::string> relabelled;
   for (const auto& array : draft.EditedArrays()) {
@@ -211,7 +232,8 @@ std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,
     const std::string* group = catalog.group_names().Get(array->window_group);
     if (array->window_group == 0) {
       AddFirstKept(catalog, {array}, /*are_shared=*/false, first_kept);
-    } else if (group != nullptr && seen.emplace(array->window_group, array->spec.order).second) {
+    } else if (group != nullptr && seen.emplace(array->window_group, array->spec.order).second &&
+               !AwaitsMembers(catalog, *group)) {
       Arrays sharing = Below(catalog, *group).arrays;
       std::erase_if(sharing, [&](const auto& other) {
         return other->retained_steps == 0 || other->window_group != array->window_group ||

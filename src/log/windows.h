@@ -26,6 +26,9 @@ class WindowFinder {
 
   Window For(const ArrayEntry& array);
   bool IsLabel(const ArrayEntry& array);
+  // Whether it lies under a window along its ordering dimension and is no label, but neither has
+  // that window nor has been told to keep all.
+  bool IsUndecided(const ArrayEntry& array);
 
  private:
   using GroupAndDim = std::pair<std::string, std::string>;
@@ -48,6 +51,10 @@ Status KeepRestored(CatalogDraft& draft, const std::string& name);
 // the members or runs below the `regrouped` ones have changed.
 Status AssignWindows(CatalogDraft& draft, const std::set<std::string>& retaining,
                      const std::set<std::string>& regrouped);
+
+// A window whose members nobody has confirmed stands still while another run lies beside them,
+// since level 4 would have waited for that one too.
+bool AwaitsMembers(const Catalog& catalog, const std::string& group);
 
 // For each array that shares a window with one of `moved`, the first step that it keeps.
 std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,

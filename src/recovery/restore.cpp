@@ -11,6 +11,9 @@
 #include "grid/copy.h"
 #include "grid/spec.h"
 #include "log/catalog_rules.h"
+#include "log/cover.h"
+#include "log/declarations.h"
+#include "log/level.h"
 #include "log/step_rules.h"
 #include "log/windows.h"
 #include "recovery/backup.h"
@@ -74,10 +77,10 @@ Transaction StepStatesOf(const ArrayEntry& array, const ArrayEntry& copy) {
 }
 
 // Takes a group's retention out of its attributes, so that it frees nothing while the copy grows.
+// Copying would also undo a cycle's finish.
 Attributes TakeRetention(Attributes& attributes) {
-  attributes.erase(kDueCyclesKey);
   Attributes retention;
-  for (const std::string& key : {kSharedWindowKey, kRetainedCyclesKey})
+  for (const std::string& key : {kSharedWindowKey, kRetainedCyclesKey, kFinishedKey})
     retention.insert(attributes.extract(key));
   return retention;
 }
@@ -268,6 +271,8 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
   UPWELL_CO_TRY(CheckName(name));
   UPWELL_CO_TRY(CheckName(new_name));
   UPWELL_CO_LET(point, co_await ReadBackup(backup));
+  UPWELL_CO_LET(is_declared, co_await HasLevel(client, Level::kRelease05));
+  if (is_declared) RaiseLevel(point, kNewestLevel);
   const std::string staging =
       StagingGroupFor(fmt::format("restoring-{:08x}", client.runtime().Random() >> 32), new_name);
   const auto staged = [&](const std::string& old) {
@@ -280,6 +285,8 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
     if (entry.array && entry.array->original == ArrayId{}) arrays.push_back(entry.array);
     return true;
   });
+  // A variable that came before its coordinate would join a run above it.
+  std::ranges::stable_partition(arrays, [](const auto& array) { return HoldsItsDim(array->spec); });
   if (groups.empty() && arrays.empty()) {
     co_return Error(Code::kNotFound,
                     "the backup has no array or group '{}'; `upwell backup --list` names them",
@@ -305,9 +312,12 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
       UPWELL_CO_LET(id, co_await restorer.CopyArray(*array, staged(array->spec.name)));
       if (groups.empty()) kept.array = id;
       // A window that it shared with others, as in an ensemble, would move sooner for it alone.
-      const bool own_window = WindowOwner(*point.catalog, array->spec.name).size() >= name.size();
-      if (array->retained_steps > 0 && own_window)
-        last.emplace_back(edit::Retain{id, array->retained_steps});
+      const std::string window = WindowGroupOf(*point.catalog, array->spec.name);
+      const bool is_alone = is_declared ? array->window_group == 0 : window.empty();
+      if ((is_alone || window.size() >= name.size()) &&
+          (array->retained_steps > 0 || array->own_window)) {
+        last.emplace_back(edit::Retain{id, array->retained_steps, !is_alone});
+      }
     }
     co_return Status();
   };

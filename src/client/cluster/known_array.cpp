@@ -19,6 +19,7 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
   info.unwritten = entry.steps.unwritten.Ranges();
   info.expired_steps = ExpiredSteps(entry);
   info.restarts = entry.steps.restarts;
+  info.has_own_window = entry.own_window;
   info.late = entry.steps.late;
   info.withdrawn_from = entry.withdrawn_from;
   if (entry.retained_steps > 0) info.retained_steps = entry.retained_steps;

@@ -162,16 +162,6 @@ Task<Result<bool>> HasLevel(Client& client, Level level) {
   co_return has_level();
 }
 
-Task<Result<std::vector<std::string>>> ListDueCycles(Client& client) {
-  pb::DescribeRequest request;
-  request.set_list_due_cycles(true);
-  request.set_levels(0);  // So an older node lists nothing.
-  UPWELL_CO_LET(found, co_await Describe(client, std::move(request)));
-  std::vector<std::string> groups;
-  for (const auto& [group, attributes] : found.catalog.groups) groups.push_back(group);
-  co_return groups;
-}
-
 Task<Status> AwaitStep(Client& client, ArrayId array, std::int64_t step, MonotonicTime until) {
   if (step < 0 || step >= kMaxExtent) {
     co_return Error(Code::kOutOfRange, "no array has a step {}", step);

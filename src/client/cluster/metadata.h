@@ -38,9 +38,6 @@ Task<Result<Listing>> List(Client& client, std::string name,
 // Asks for a new map first, if the one at hand shows a lower level.
 Task<Result<bool>> HasLevel(Client& client, Level level);
 
-// The groups that this client may write and in which a cycle has begun. See `kDueCyclesKey`.
-Task<Result<std::vector<std::string>>> ListDueCycles(Client& client);
-
 // Of one request to wait. Short enough that a reader soon leaves a node that has paused.
 inline constexpr Duration kLongestPoll = 1s;
 

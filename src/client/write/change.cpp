@@ -9,10 +9,9 @@
 #include "base/limits.h"
 #include "client/cluster/calls.h"
 #include "client/cluster/metadata.h"
+#include "client/write/edit_encoding.h"
 #include "client/write/tickets.h"
 #include "grid/copy.h"
-#include "grid/defaults.h"
-#include "grid/reference.h"
 #include "grid/spec.h"
 #include "log/encoding.h"
 #include "log/step_rules.h"
@@ -24,131 +23,6 @@ namespace {
 constexpr std::int64_t kFixedOverheadBytes = 64;
 constexpr std::int64_t kAckBytesPerShard = 40;
 constexpr std::size_t kArraysCheckedAtOnce = 32;
-
-Status EncodeEdit(const edit::CreateArray& edit, pb::Edit& out) {
-  UPWELL_LET(spec, CompleteSpec(edit.spec));
-  Encode(spec, out.mutable_create_array()->mutable_spec());
-  out.mutable_create_array()->set_attached(spec.attached);
-  if (edit.late) out.mutable_create_array()->set_late(*edit.late);
-  // Each slice of an attached chunk would load all of it.
-  if (spec.attached) return {};
-  out.mutable_create_array()->set_slice_steps(SliceSteps(spec, std::ssize(spec.fill_value)));
-  return {};
-}
-
-Status EncodeEdit(const edit::CreateGroup& edit, pb::Edit& out) {
-  UPWELL_TRY(CheckNameOrReference(edit.name));
-  UPWELL_TRY(CheckAttributes(edit.attributes));
-  out.mutable_create_group()->set_name(edit.name);
-  Encode(edit.attributes, out.mutable_create_group()->mutable_attributes());
-  return {};
-}
-
-Status EncodeEdit(const edit::Remove& edit, pb::Edit& out) {
-  UPWELL_TRY(CheckNameOrReference(edit.name));
-  out.set_remove(edit.name);
-  return {};
-}
-
-Status EncodeEdit(const edit::Rename& edit, pb::Edit& out) {
-  UPWELL_TRY(CheckNameOrReference(edit.from));
-  UPWELL_TRY(CheckNameOrReference(edit.to));
-  out.mutable_rename()->set_from(edit.from);
-  out.mutable_rename()->set_to(edit.to);
-  return {};
-}
-
-Status EncodeEdit(const edit::SetAttributes& edit, pb::Edit& out) {
-  if (!edit.group.empty()) UPWELL_TRY(CheckNameOrReference(edit.group));
-  UPWELL_TRY(CheckAttributes(edit.set));
-  Attributes erased;
-  for (const std::string& key : edit.erase) erased[key];
-  UPWELL_TRY(CheckAttributes(erased));
-  pb::Edit::SetAttributes& message = *out.mutable_set_attributes();
-  message.set_array(edit.array);
-  message.set_group(edit.group);
-  Encode(edit.set, message.mutable_set());
-  message.mutable_erase()->Add(edit.erase.begin(), edit.erase.end());
-  return {};
-}
-
-Status EncodeEdit(const edit::Resize& edit, pb::Edit& out) {
-  out.mutable_resize()->set_array(edit.array);
-  out.mutable_resize()->mutable_shape()->Add(edit.shape.begin(), edit.shape.end());
-  return {};
-}
-
-void EncodeSteps(std::uint64_t array, std::int64_t start, std::int64_t stop, pb::Edit::Steps& out) {
-  out.set_array(array);
-  out.set_start(start);
-  out.set_stop(stop);
-}
-
-Status EncodeEdit(const edit::Drop& edit, pb::Edit& out) {
-  EncodeSteps(edit.array, edit.start, edit.stop, *out.mutable_drop());
-  return {};
-}
-
-Status EncodeEdit(const edit::Publish& edit, pb::Edit& out) {
-  std::int64_t stop = 0;
-  if (__builtin_add_overflow(edit.step, edit.count, &stop)) {
-    return Error(Code::kOutOfRange, "no array has {} steps from step {}", edit.count, edit.step);
-  }
-  EncodeSteps(edit.array, edit.step, stop, *out.mutable_publish());
-  out.mutable_publish()->set_if_written(edit.if_written);
-  out.mutable_publish()->set_if_grown(edit.if_grown);
-  return {};
-}
-
-Status EncodeEdit(const edit::Take& edit, pb::Edit& out) {
-  pb::Edit::Take& take = *out.mutable_take();
-  take.set_array(edit.array);
-  take.set_start(edit.start);
-  take.set_stop(edit.stop);
-  take.set_emptied(edit.emptied);
-  take.set_relabels(edit.relabels);
-  return {};
-}
-
-Status EncodeEdit(const edit::Unpublish& edit, pb::Edit& out) {
-  EncodeSteps(edit.array, edit.step, 0, *out.mutable_unpublish());
-  return {};
-}
-
-Status EncodeEdit(const edit::Retain& edit, pb::Edit& out) {
-  out.mutable_retain()->set_array(edit.array);
-  out.mutable_retain()->set_steps(edit.steps);
-  return {};
-}
-
-Status EncodeEdit(const edit::Watch& edit, pb::Edit& out) {
-  out.mutable_watch()->set_array(edit.array);
-  out.mutable_watch()->set_key(edit.key);
-  return {};
-}
-
-Status EncodeEdit(const edit::ExpectUnwritten& edit, pb::Edit& out) {
-  out.mutable_expect_unwritten()->set_array(edit.array);
-  out.mutable_expect_unwritten()->set_key(edit.key);
-  return {};
-}
-
-Status EncodeEdit(const edit::ExpectShape& edit, pb::Edit& out) {
-  out.mutable_expect_shape()->set_array(edit.array);
-  out.mutable_expect_shape()->set_shape_version(edit.shape_version);
-  if (edit.restarts) out.mutable_expect_shape()->set_restarts(*edit.restarts);
-  if (edit.first_step) out.mutable_expect_shape()->set_first_step(*edit.first_step);
-  out.mutable_expect_shape()->set_cells_digest(edit.cells_digest);
-  out.mutable_expect_shape()->set_judged_start(edit.judged_steps.start);
-  out.mutable_expect_shape()->set_judged_stop(edit.judged_steps.stop);
-  out.mutable_expect_shape()->set_untouched(edit.untouched);
-  return {};
-}
-
-Status EncodeEdit(const edit::Attach& edit, pb::Edit& out) {
-  if (out.mutable_attach()->ParseFromString(edit.encoded)) return {};
-  return {Code::kInvalidArgument, "an edit that attaches files must come from PrepareSource"};
-}
 
 // What the log will say about the writes to one array, as far as `entry` can tell. It has the last
 // word, but by then the cells have travelled.
@@ -297,7 +171,7 @@ Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transa
   PlannedChange change;
   for (const Edit& edit : transaction.edits) {
     pb::Edit& out = *change.message.add_edits();
-    UPWELL_CO_TRY(std::visit([&](const auto& kind) { return EncodeEdit(kind, out); }, edit));
+    UPWELL_CO_TRY(EncodeEdit(edit, out));
   }
   std::map<ArrayId, std::vector<const BoxWrite*>> writes;
   for (const BoxWrite& write : transaction.writes) writes[ArrayId{write.array}].push_back(&write);

@@ -76,8 +76,8 @@ std::string ChosenDim(const Entries& arrays) {
   };
   of_variables.erase(chosen);
   if (is_time(chosen)) return std::ranges::none_of(of_variables, is_time) ? chosen : "";
-  const bool counts = HasAnyOf(
-      chosen, {"dim_", "hour", "day", "month", "year", "lead", "frame", "record", "iter"});
+  const bool counts =
+      HasAnyOf(chosen, {"dim_", "hour", "day", "month", "year", "lead", "frame", "record", "iter"});
   return counts && of_variables.empty() ? chosen : "";
 }
 
@@ -134,15 +134,16 @@ std::vector<std::string> NeededMembers(const Catalog& catalog, const std::string
   }
   std::vector<std::string> patterns;
   patterns.reserve(members.size());
-  for (const std::string& one : members) patterns.push_back(PatternFor(one.substr(group.size() + 1)));
+  for (const std::string& one : members)
+    patterns.push_back(PatternFor(one.substr(group.size() + 1)));
   return patterns;
 }
 
 void DeclareGroup(const Catalog& old, Catalog& catalog, const std::string& group) {
   if (old.groups.at(group)->contains(kDueCyclesKey)) SetIn(catalog, group, kDueCyclesKey, {});
   Entries arrays = Below(old, group).arrays;
-  std::erase_if(arrays,
-                [](const auto& array) { return array->spec.scalar || array->original != ArrayId{}; });
+  std::erase_if(
+      arrays, [](const auto& array) { return array->spec.scalar || array->original != ArrayId{}; });
   const std::string dim = ChosenDim(arrays);
   if (dim.empty()) return;
   const std::set<std::string> covered = CoveredGroups(old, group, arrays, dim);
@@ -164,7 +165,7 @@ void KeepWindows(const Catalog& old, Catalog& catalog) {
       ShareNearestWindow(old, *entry);
       catalog.Put(std::move(entry));
       expiring.insert(ParentOf(array->spec.name));
-    } else if (finder.For(*array).steps > 0) {
+    } else if (finder.IsUndecided(*array)) {
       spared[ParentOf(array->spec.name)].push_back(array);
     }
   }

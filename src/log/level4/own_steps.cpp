@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "log/catalog_rules.h"
-#include "log/references.h"
 #include "log/level4/windows.h"
+#include "log/references.h"
 
 namespace upwell::level4 {
 namespace {

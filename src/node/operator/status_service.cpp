@@ -1,6 +1,7 @@
 #include "node/operator/status_service.h"
 
 #include "log/catalog_rules.h"
+#include "log/datasets.h"
 #include "node/access/access_control.h"
 
 namespace upwell {
@@ -28,6 +29,10 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const
     status.add_sweeps(std::move(sweep));
   for (std::string& advice : advice_.Give(*log_.state().catalog, rights, Now()))
     status.add_advice(std::move(advice));
+  if (log_.IsCommitter() && log_.state().level >= Level::kRelease05) {
+    for (std::string& note : PausedRetention(*log_.state().catalog, rights))
+      status.add_advice(std::move(note));
+  }
   for (const ClientLoad& load : usage_.Busiest()) {
     pb::ClientLoad& out = *status.add_loads();
     out.set_user(load.user);

@@ -141,10 +141,6 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
   } else if (const std::string& called = request.only_snapshot(); !called.empty()) {
     if (const auto* found = job.catalog->snapshots.Get(called))
       EncodeWithoutCopy(called, {(*found)->version, (*found)->lasting}, listing.add_snapshots());
-  } else if (request.list_due_cycles()) {
-    for (const auto& [group, unused] : job.catalog->with_due_cycles()) {
-      if (rights.MayWrite(group)) listing.add_groups()->set_name(group);
-    }
   } else {
     if (request.has_levels()) job.levels = std::min<std::uint32_t>(request.levels(), kMaxNameBytes);
     job.of_snapshots = request.list_snapshots();

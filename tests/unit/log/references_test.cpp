@@ -1,7 +1,7 @@
 #include "log/references.h"
 
+#include "log/level4/windows.h"
 #include "log/source_rules.h"
-#include "log/windows.h"
 #include "unit/log/test_log.h"
 
 namespace upwell {
@@ -123,12 +123,14 @@ TEST_F(References, OnlyLevel3DeletesCyclesByTheirNames) {
   const LogState fresh = state();
   for (const bool is_old : {true, false}) {
     machine.Restore(fresh);
-    if (is_old) GoBackToLevel3();
+    LogState old = fresh;
+    old.level = is_old ? Level::kRelease03 : Level::kRelease04;
+    machine.Restore(old);
     ASSERT_TRUE(PublishFirstStep(Create("f/1/v", 1)).ok());
     ASSERT_TRUE(Set("f", {{kRetainedCyclesKey, "1"}}).ok());
     ASSERT_TRUE(PublishFirstStep(Create("f/2/v", 1)).ok());
     EXPECT_EQ(state().catalog->groups.contains("f/1"), !is_old);
-    EXPECT_EQ(state().catalog->with_due_cycles().contains("f"), !is_old);
+    EXPECT_EQ(state().catalog->groups.at("f")->contains(level4::kDueCyclesKey), !is_old);
   }
 }
 
