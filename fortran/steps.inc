@@ -31,15 +31,6 @@ subroutine retain(item, steps, stat, errmsg, dim)
   call check(c_call(item%handle, dim_to_c(dim), int(steps, c_int64_t)), stat, errmsg)
 end subroutine
 
-! Keeps the group's newest children, now and whenever a new one publishes a step. 0 keeps all.
-subroutine retain_cycles(group, cycles, stat, errmsg)
-  class(upwell_group), intent(in) :: group
-  integer, intent(in) :: cycles
-  integer, intent(out), optional :: stat
-  character(*), intent(inout), optional :: errmsg
-  call check(c_retain_cycles(group%handle, int(cycles, c_int64_t)), stat, errmsg)
-end subroutine
-
 function dim_to_c(dim) result(text)
   character(*), intent(in), optional :: dim
   character(:, kind=c_char), allocatable :: text

@@ -32,7 +32,7 @@ module upwell
   type, abstract :: upwell_item
     type(c_ptr), private :: handle = c_null_ptr
   contains
-    procedure :: drop, publish, unpublish, retain, get_latest, get_attribute_length
+    procedure :: drop, publish, unpublish, retain, finish, get_latest, get_attribute_length
     procedure :: wait => wait_for_step
     procedure :: close => close_item
     procedure, private :: set_value, set_float32, set_float64, set_int8, set_int16, &
@@ -47,7 +47,7 @@ module upwell
 
   type, public, extends(upwell_item) :: upwell_group
   contains
-    procedure :: get_length, retain_cycles
+    procedure :: get_length, set_steps, set_members, set_cycles, retain_cycles
   end type
 
   type, public :: upwell_transaction
@@ -294,6 +294,7 @@ contains
 #include "attributes.inc"
 #include "reduce.inc"
 #include "steps.inc"
+#include "declarations.inc"
 #include "transactions.inc"
 
 #define CELL_TYPE real(real32)

@@ -51,6 +51,12 @@ module upwell_c
       type(c_ptr), value :: transaction
     end function
 
+    integer(c_int) function c_declarer(group, text) bind(c)
+      import
+      type(c_ptr), value :: group
+      character(kind=c_char), intent(in) :: text(*)
+    end function
+
     integer(c_int) function c_step_edit(item, number) bind(c)
       import
       type(c_ptr), value :: item
@@ -123,6 +129,10 @@ module upwell_c
   procedure(c_step_edit), bind(c, name="upwell_group_publish") :: c_group_publish
   procedure(c_step_edit), bind(c, name="upwell_unpublish") :: c_unpublish
   procedure(c_step_edit), bind(c, name="upwell_group_unpublish") :: c_group_unpublish
+  procedure(c_declarer), bind(c, name="upwell_group_set_steps") :: c_set_steps
+  procedure(c_declarer), bind(c, name="upwell_group_set_members") :: c_set_members
+  procedure(c_committer), bind(c, name="upwell_finish") :: c_array_finish
+  procedure(c_committer), bind(c, name="upwell_group_finish") :: c_group_finish
   procedure(c_step_edit), bind(c, name="upwell_group_retain_cycles") :: c_retain_cycles
   procedure(c_committer), bind(c, name="upwell_transaction_commit") :: c_commit
   procedure(c_committer), bind(c, name="upwell_transaction_start") :: c_start
@@ -237,6 +247,14 @@ module upwell_c
       import
       type(c_ptr), value :: transaction, array
       integer(c_int64_t), value :: step
+    end function
+
+    integer(c_int) function c_set_cycles(group, format, steps, members, count) &
+        bind(c, name="upwell_group_set_cycles")
+      import
+      type(c_ptr), value :: group
+      character(kind=c_char), intent(in) :: format(*), members(*)
+      integer(c_int64_t), value :: steps, count
     end function
 
     integer(c_int) function c_append(transaction, group, step, time) &

@@ -30,6 +30,7 @@ struct Declarations {
   // What it has as a cycle, from the `CycleRule` of the group above.
   std::vector<std::string> cycle_members = {};
   std::int64_t cycle_member_count = 0;
+  bool finished = false;
   std::optional<std::int64_t> retained_steps = {};  // Zero keeps all, whatever a group above says.
   std::string retained_dim = {};
   std::optional<CycleRule> cycles = {};

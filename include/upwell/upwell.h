@@ -189,7 +189,7 @@ class Cluster {
   // Gives a transaction that drops the steps that `FindDates` finds, by its own dates in each run.
   Result<Transaction> PlanDropDates(const std::string& name, const std::string& dim,
                                     const std::string& first, const std::string& last) const;
-  // Gives a transaction with one `edit::RetainCycles`.
+  // Gives a transaction with one `edit::RetainCycles`, unless the log would refuse that.
   Result<Transaction> PlanRetainCycles(const std::string& group, std::int64_t cycles) const;
 
   // Syncs the transaction's cells on the nodes, shows nothing, and gives a ticket. Any process with

@@ -146,9 +146,10 @@ upwell_code upwell_unpublish(const upwell_array* array, int64_t step);
  * step is published. 0 keeps all from now on. */
 upwell_code upwell_retain(const upwell_array* array, int64_t steps);
 
-/* A group holds the arrays whose names begin with its name and a slash. Its steps run along the
- * ordering dimension of its variables. Each call below is like the one for an array, and acts on
- * all of them at once. Dropping and retaining spare the times that label the steps. */
+/* A group holds the arrays whose names begin with its name and a slash. Its steps run along
+ * `time`, unless it says otherwise. Each call below is like the one for an array, and acts at once
+ * on the group's run and its members. Dropping and retaining spare the times that label the steps.
+ */
 upwell_code upwell_group_create(const upwell_cluster* cluster, const char* name,
                                 upwell_group** group);
 upwell_code upwell_group_open(const upwell_cluster* cluster, const char* name,
@@ -168,11 +169,22 @@ upwell_code upwell_group_wait(const upwell_group* group, int64_t step, double ti
 upwell_code upwell_group_latest(const upwell_group* group, int64_t* step);
 upwell_code upwell_group_drop(const upwell_group* group, int64_t start, int64_t stop);
 upwell_code upwell_group_retain(const upwell_group* group, int64_t steps);
-/* Keeps the group's newest children, now and whenever a new one publishes a step. 0 keeps all. */
-upwell_code upwell_group_retain_cycles(const upwell_group* group, int64_t cycles);
 
-/* Dropping and retaining are refused if the ordering dimension does not look like time. These name
- * it, to say that it is meant all the same. NULL names none. */
+/* These declare what a group's calls cover. The edits of the same names in transaction.h have the
+ * rules. `patterns` and `members` hold patterns, one to a line, and may be NULL or empty. A `steps`
+ * or `count` of 0 gives none. */
+upwell_code upwell_group_set_steps(const upwell_group* group, const char* dim);
+upwell_code upwell_group_set_members(const upwell_group* group, const char* patterns);
+upwell_code upwell_group_set_cycles(const upwell_group* group, const char* format, int64_t steps,
+                                    const char* members, int64_t count);
+/* Deletes the cycles that are older than so many finished ones, from now on. 0 keeps all. */
+upwell_code upwell_group_retain_cycles(const upwell_group* group, int64_t cycles);
+/* Says that this cycle is whole. */
+upwell_code upwell_group_finish(const upwell_group* cycle);
+upwell_code upwell_finish(const upwell_array* cycle);
+
+/* These name the dimension. An array refuses to drop or retain along one that does not look like
+ * time unless it is named, to say that it is meant all the same. NULL names none. */
 upwell_code upwell_drop_along(const upwell_array* array, const char* dim, int64_t start,
                               int64_t stop);
 upwell_code upwell_retain_along(const upwell_array* array, const char* dim, int64_t steps);
@@ -201,7 +213,8 @@ upwell_code upwell_transaction_publish(upwell_transaction* transaction, const up
  * publishes it. The step may exist already, but must not be published or leave a gap, and no other
  * step may have that time. Only a withdrawn step can get another time than it had, and its old
  * cells then become fill. The coordinate is the array that is named after the dimension, and must
- * be able to hold `time` exactly. */
+ * be able to hold `time` exactly. A group that only has members gives `time` to each that counts it
+ * in the same units as the first. Write any other coordinate in the same transaction. */
 upwell_code upwell_transaction_append(upwell_transaction* transaction, const upwell_group* group,
                                       int64_t step, double time);
 /* Syncs the cells on the nodes, shows nothing, and gives a ticket: bytes for the process that will

@@ -1,5 +1,8 @@
 // The C client's groups.
+#include <absl/strings/str_split.h>
+
 #include "api/c_handles.h"
+#include "grid/reference.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are C's.
 namespace upwell {
@@ -29,6 +32,10 @@ upwell_code AskSteps(const upwell_group* group, std::int64_t* answer, std::int64
     *answer = steps.ok() ? get(*steps) : none;
     return steps.code() == Code::kNotFound ? Status() : steps.status();
   });
+}
+
+std::vector<std::string> PatternsIn(const char* lines) {
+  return absl::StrSplit(lines != nullptr ? lines : "", '\n', absl::SkipEmpty());
 }
 
 Status OpenGroup(const Cluster& cluster, const std::string& name, upwell_group** group) {
@@ -99,10 +106,42 @@ upwell_code upwell_group_retain_along(const upwell_group* group, const char* dim
       group, [&](const GroupSteps& all, Transaction& to) { return all.Retain(steps, to); }, dim);
 }
 
+upwell_code upwell_group_set_steps(const upwell_group* group, const char* dim) {
+  return Report({group, dim}, [&] {
+    return group->cluster.Commit({.edits = {edit::SetSteps{group->name, dim}}});
+  });
+}
+
+upwell_code upwell_group_set_members(const upwell_group* group, const char* patterns) {
+  return Report({group}, [&] {
+    return group->cluster.Commit({.edits = {edit::SetMembers{group->name, PatternsIn(patterns)}}});
+  });
+}
+
+upwell_code upwell_group_set_cycles(const upwell_group* group, const char* format, int64_t steps,
+                                    const char* members, int64_t count) {
+  return Report({group, format}, [&] {
+    const CycleRule rule{format, steps, PatternsIn(members), count};
+    return group->cluster.Commit({.edits = {edit::SetCycles{group->name, rule}}});
+  });
+}
+
 upwell_code upwell_group_retain_cycles(const upwell_group* group, int64_t cycles) {
   return Report({group}, [&]() -> Status {
     UPWELL_LET(transaction, group->cluster.PlanRetainCycles(group->name, cycles));
     return group->cluster.Commit(transaction);
+  });
+}
+
+upwell_code upwell_group_finish(const upwell_group* cycle) {
+  return Report({cycle},
+                [&] { return cycle->cluster.Commit({.edits = {edit::Finish{cycle->name}}}); });
+}
+
+upwell_code upwell_finish(const upwell_array* cycle) {
+  return Report({cycle}, [&] {
+    const Reference array{cycle->opened->spec.name, cycle->opened->id};
+    return cycle->cluster.Commit({.edits = {edit::Finish{array.Text()}}});
   });
 }
 

@@ -13,6 +13,7 @@
 #include "base/range_set.h"
 #include "client/write/tickets.h"
 #include "grid/attribute_numbers.h"
+#include "grid/attribute_text.h"
 #include "log/catalog_rules.h"
 #include "log/users.h"
 
@@ -70,6 +71,16 @@ Result<std::string> CellOf(const ArraySpec& spec, double time) {
                spec.name, dtype, time);
 }
 
+// The members of a group that has no run of its own go through the same times.
+bool IsMemberWithSameTimes(const GroupSteps& steps, const ArrayInfo& coordinate) {
+  const ArraySpec& first = steps.coordinate()->spec;
+  const auto agrees = [&](const char* key) {
+    return TextOf(first.attributes, key) == TextOf(coordinate.spec.attributes, key);
+  };
+  return ParentOf(first.name) != steps.name() && first.dtype == coordinate.spec.dtype &&
+         coordinate.spec.dims.size() == 1 && agrees("units") && agrees("calendar");
+}
+
 // Gives the append the step's other times, such as an inner group's, from the transaction's writes.
 Status AddOtherTimes(const GroupSteps& steps, const Transaction& changes, NewSteps& added) {
   const std::int64_t step = *added.step;
@@ -88,7 +99,9 @@ Status AddOtherTimes(const GroupSteps& steps, const Transaction& changes, NewSte
         added.cells[array.id] =
             write.cells.subspan((step - box.start) * array.cell_bytes, array.cell_bytes);
     }
-    if (is_index && !is_written && !changes.share && changes.tickets.empty()) {
+    if (is_index && !is_written && IsMemberWithSameTimes(steps, array)) {
+      added.cells[array.id] = added.cells.at(steps.coordinate()->id);
+    } else if (is_index && !is_written && !changes.share && changes.tickets.empty()) {
       return Error(Code::kInvalidArgument,
                    "the step would be labelled with the fill value of '{}'; write its time in the "
                    "same transaction",
@@ -108,14 +121,6 @@ Status Append(Collected& to, const upwell_group& group, std::int64_t step, doubl
   if (coordinate == nullptr) {
     return Error(Code::kInvalidArgument, "create the array '{0}/{1}', along '{1}', for the times",
                  group.name, steps.dim());
-  }
-  const auto is_beside = [&](const ArrayInfo& array) {
-    return IsCoordinate(array.spec, steps.dim()) &&
-           !IsWithin(array.spec.name, ParentOf(coordinate->spec.name));
-  };
-  if (std::ranges::any_of(steps.ordered(), is_beside)) {
-    return Error(Code::kInvalidArgument,
-                 "the groups in '{}' have times of their own; append to each", group.name);
   }
   UPWELL_LET(cell, CellOf(coordinate->spec, time));
   const auto is_another_time = [&](const ArrayInfo& array) {

@@ -5,6 +5,7 @@
 #include "api/dropping.h"
 #include "base/status.h"
 #include "log/catalog_rules.h"
+#include "log/declarations.h"
 #include "upwell/upwell.h"
 
 namespace upwell {
@@ -60,6 +61,9 @@ Result<GroupSteps> Cluster::StepsOf(const std::string& group, const std::string&
 
 Result<Transaction> Cluster::PlanRetainCycles(const std::string& group, std::int64_t cycles) const {
   UPWELL_LET(listing, List(group, nullptr, 0));
+  const auto found = listing.groups.find(listing.name);
+  if (cycles > 0 && (found == listing.groups.end() || !DeclarationsIn(found->second).cycles))
+    return LacksCycles(listing.name);
   return Transaction{.edits = {edit::RetainCycles{listing.reference, cycles}}};
 }
 

@@ -1,12 +1,12 @@
 // ls, info and snapshots.
 #include "base/status.h"
 #include "cli/commands.h"
+#include "cli/declared_text.h"
 #include "cli/target.h"
 #include "cli/value_text.h"
 #include "client/catalog/admin.h"
 #include "config/quantity.h"
 #include "log/catalog_rules.h"
-#include "log/declarations.h"
 #include "node/operator/inspect_methods.h"
 #include "report/json.h"
 #include "report/table.h"
@@ -114,6 +114,7 @@ Table Describe(const ArrayInfo& array, const Stored& stored) {
       {"Latest step", LatestOf(array)},
       {"Dropped steps", RunsOf(array.dropped)},
       {"Retains", array.retained_steps ? Count(*array.retained_steps, "step") : "all steps"}};
+  if (array.has_own_window) table.back().back() += ", whatever its group does";
   if (spec.keep_bits) table.push_back({"Rounded to", Count(*spec.keep_bits, "bit")});
   if (array.source) table.push_back({"Attached from", array.source->path});
   return table;
@@ -166,9 +167,7 @@ Status Info(const Cluster& cluster, const Arguments& arguments) {
     for (const auto& [id, size] : stored.bytes) bytes += size;
     json["stored_bytes"] = stored.whole ? Json(bytes) : Json();
     table.push_back({"Stored", stored.Text(bytes)});
-    if (attributes.contains(kRetainedCyclesKey)) {
-      table.push_back({"Retains", attributes.at(kRetainedCyclesKey) + " cycles"});
-    }
+    AddDeclarations(listing, json, table);
     if (const auto steps = GroupSteps::Of(listing); steps.ok()) {
       json["latest"] = steps->latest() ? Json(*steps->latest()) : Json();
       table.push_back({"Steps", fmt::format("{} along {}", steps->length(), steps->dim())});

@@ -13,6 +13,7 @@ std::vector<Command> NodeCommands();     // For one machine of a real cluster.
 std::vector<Command> WatchCommands();    // Show how a cluster is doing.
 std::vector<Command> CatalogCommands();  // For arrays, groups and snapshots.
 std::vector<Command> CycleCommands();    // Wait for steps, publish them, and rename.
+std::vector<Command> DeclareCommands();  // Say what a group's calls cover.
 std::vector<Command> ExpiryCommands();   // Free steps, cycles and arrays.
 std::vector<Command> LayoutCommands();   // For second layouts.
 std::vector<Command> AdminCommands();    // Move a cluster's data.

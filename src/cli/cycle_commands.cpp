@@ -43,7 +43,7 @@ Status Rename(const Cluster& cluster, const Arguments& arguments) {
 
 std::vector<Command> CycleCommands() {
   const Option name = {"NAME", "An array or a group", Option::kRequired};
-  const Option dim = {"--dim", "The dimension of the steps (the one that orders the variables)"};
+  const Option dim = {"--dim", "The dimension of the steps (the declared one, or time)"};
   return {
       ClusterCommand("wait", "Wait until an array or a group exists, or has published a step",
                      "upwell wait forecast/2027010600 --step 12 --at-most 2h",

@@ -9,6 +9,7 @@
 #include "cli/target.h"
 #include "config/quantity.h"
 #include "grid/reference.h"
+#include "log/catalog_rules.h"
 
 namespace upwell {
 namespace {
@@ -30,9 +31,47 @@ std::string InWords(const Cluster& cluster, const std::string& name, const std::
   return fmt::format("{} to {} (steps {})", dates.front(), dates.back(), indices);
 }
 
+// The dates of each run in the array or group.
+std::string AllOf(const Cluster& cluster, const std::string& name) {
+  std::string text = fmt::format("all of {:?}", PlainName(name));
+  const auto held = cluster.StepsOf(name);
+  if (!held.ok()) return text;
+  for (const auto& [group, arrays] : held->Series()) {
+    const std::int64_t length = arrays[0]->spec.shape[arrays[0]->order_dim];
+    text += fmt::format("\n  {} of {} in {:?}", InWords(cluster, group, held->dim(), {0, length}),
+                        Count(arrays.size(), "array"), group);
+  }
+  return text;
+}
+
+// The steps that the group's window would drop now, by array.
+std::map<std::uint64_t, RangeSet> OutsideWindow(const Listing& listing, const GroupSteps& steps,
+                                                std::int64_t kept) {
+  const auto follows_group = [&listing](const ArrayInfo& array) {
+    for (std::string group = ParentOf(array.spec.name); group.size() > listing.name.size();
+         group = ParentOf(group)) {
+      if (DeclarationsIn(listing.groups.at(group)).retained_steps) return false;
+    }
+    return !array.has_own_window &&
+           array.spec.name.find("/.", listing.name.size()) == std::string::npos;
+  };
+  std::map<std::uint64_t, RangeSet> outside;
+  RangeSet common = RangeSet::Of({{0, INT64_MAX}});
+  for (const auto& [group, arrays] : steps.Series()) {
+    for (const ArrayInfo* array : arrays) {
+      if (!follows_group(*array)) continue;
+      outside[array->id];
+      if (!array->late) common.Intersect(RangeSet::Of(array->published));
+    }
+  }
+  const std::int64_t end = common.runs().empty() ? 0 : common.runs().rbegin()->second;
+  for (auto& [array, freed] : outside) freed.Add(0, end > kept && end < INT64_MAX ? end - kept : 0);
+  return outside;
+}
+
 // A line for each name that the edits remove, and for each run of steps that they newly drop.
-std::vector<std::string> FreedBy(const Cluster& cluster, const Transaction& transaction,
-                                 const GroupSteps* steps) {
+Result<std::vector<std::string>> FreedBy(const Cluster& cluster, const Transaction& transaction,
+                                         const GroupSteps* steps) {
   std::vector<std::string> lines;
   std::map<std::uint64_t, RangeSet> freed;
   for (const Edit& edit : transaction.edits) {
@@ -40,16 +79,15 @@ std::vector<std::string> FreedBy(const Cluster& cluster, const Transaction& tran
       freed[drop->array].Add(drop->start, drop->stop);
     } else if (const auto* keep = std::get_if<edit::Retain>(&edit); keep && keep->steps > 0) {
       freed[keep->array].Add(0, std::max(steps->latest().value_or(-1) + 1 - keep->steps, 0L));
+    } else if (const auto* all = std::get_if<edit::RetainGroup>(&edit); all && all->steps > 0) {
+      UPWELL_LET(listing, cluster.List(all->group));
+      freed = OutsideWindow(listing, *steps, all->steps);
+    } else if (const auto* cycles = std::get_if<edit::RetainCycles>(&edit)) {
+      UPWELL_LET(listing, cluster.List(cycles->group));
+      for (const std::string& cycle : ExpiredCycles(CyclesOf(listing), cycles->cycles))
+        lines.push_back(AllOf(cluster, listing.name + "/" + cycle));
     } else if (const auto* remove = std::get_if<edit::Remove>(&edit)) {
-      lines.push_back(fmt::format("all of {:?}", PlainName(remove->name)));
-      const auto held = cluster.StepsOf(remove->name);
-      if (!held.ok()) continue;
-      for (const auto& [group, arrays] : held->Series()) {
-        const std::int64_t length = arrays[0]->spec.shape[arrays[0]->order_dim];
-        lines.back() +=
-            fmt::format("\n  {} of {} in {:?}", InWords(cluster, group, held->dim(), {0, length}),
-                        Count(arrays.size(), "array"), group);
-      }
+      lines.push_back(AllOf(cluster, remove->name));
     }
   }
   if (steps == nullptr) return lines;
@@ -72,7 +110,7 @@ Status CommitAndTell(const Cluster& cluster, const Arguments& arguments,
                      const Result<Transaction>& transaction, const GroupSteps* steps = nullptr) {
   UPWELL_TRY(transaction);
   const bool dry = arguments.contains("dry_run");
-  const std::vector<std::string> lines = FreedBy(cluster, *transaction, steps);
+  UPWELL_LET(lines, FreedBy(cluster, *transaction, steps));
   if (!dry) UPWELL_TRY(cluster.Commit(*transaction));
   for (const std::string& line : lines) fmt::print("{} {}\n", dry ? "Would free" : "Freed", line);
   if (lines.empty())
@@ -161,7 +199,7 @@ Status Retain(const Cluster& cluster, const Arguments& arguments) {
 
 std::vector<Command> ExpiryCommands() {
   const Option name = {"NAME", "An array or a group", Option::kRequired};
-  const Option dim = {"--dim", "The dimension of the steps, unless it is plainly the one time"};
+  const Option dim = {"--dim", "The dimension of the steps, unless it is the declared one or time"};
   return {
       ClusterCommand(
           "delete", "Delete an array or a group. Snapshots keep what they hold",
@@ -182,7 +220,7 @@ std::vector<Command> ExpiryCommands() {
                      "upwell retain forecast --cycles 10",
                      {name,
                       {"--steps", "How many steps to keep, or all"},
-                      {"--cycles", "How many of the group's children to keep, or all"},
+                      {"--cycles", "How many finished cycles to keep, or all. See set-cycles"},
                       dim,
                       DryRunOption()},
                      Retain),

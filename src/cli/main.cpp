@@ -29,8 +29,8 @@ int main(int argc, char** argv) {
   std::vector<Command> commands;
   for (const auto family :
        {LocalCommands, DeployCommands, NodeCommands, WatchCommands, CatalogCommands, CycleCommands,
-        ExpiryCommands, LayoutCommands, AdminCommands, UserCommands, WarmCommands, RecoverCommands,
-        BackupCommands, ViewCommands, BenchCommands}) {
+        DeclareCommands, ExpiryCommands, LayoutCommands, AdminCommands, UserCommands, WarmCommands,
+        RecoverCommands, BackupCommands, ViewCommands, BenchCommands}) {
     std::ranges::move(family(), std::back_inserter(commands));
   }
   for (Command& command : commands) {

@@ -85,7 +85,8 @@ std::string CycleMembersText(const CycleRule& rule) {
 
 Declarations DeclarationsIn(const Attributes& group) {
   Declarations declared{.members = LinesAt(group, kMembersKey),
-                        .members_are_inferred = group.contains(kInferredMembersKey)};
+                        .members_are_inferred = group.contains(kInferredMembersKey),
+                        .finished = group.contains(kFinishedKey)};
   if (group.contains(kStepsKey)) declared.steps = group.at(kStepsKey);
   if (const auto lines = LinesAt(group, kCycleMembersKey); !lines.empty()) {
     declared.cycle_member_count = CountIn(lines[0]);

@@ -184,6 +184,7 @@ def test_bounds_that_may_mean_something_else_free_nothing(cluster):
     [
         (("drop", "all", "--time", ":2027-01-06"), "2027-01-05 to 2027-01-06"),
         (("retain", "all/2027-01-05", "--steps", "1"), "2027-01-05 to 2027-01-07"),
+        (("retain", "all", "--steps", "3"), "2027-01-06 to 2027-01-06"),
         (("retain", "all", "--cycles", "1"), "2027-01-05 to 2027-01-08"),
         (("delete", "all", "--recursive"), "2027-01-06 to 2027-01-09"),
     ],
@@ -192,6 +193,8 @@ def test_a_dry_run_says_what_the_command_then_frees(cluster, words, dates):
     store = cluster.connect()
     for day in ("2027-01-05", "2027-01-06"):
         upwell.to_upwell(daily(day, 4), store.url(f"all/{day}"))
+    cluster.run("set-members", "all", "2027-*")
+    cluster.run("set-cycles", "all", "%Y-%m-%d", "--steps", "4")
 
     def state():
         return {name: store[name].dropped for name in store.list()}

@@ -156,6 +156,17 @@ def test_fortran_runs_a_group_through_its_steps(cluster, prefix):
     assert not wanted
 
 
+def test_fortran_declares_steps_members_and_cycles(cluster, prefix):
+    source = ROOT / "tests" / "cluster" / "fortran_declarations.f90"
+    program = compile_with_pkg_config("gfortran", source, "upwell-fortran", prefix)
+    run(program, UPWELL_CLUSTER=cluster.address)
+
+    store = cluster.connect()
+    assert list(store["days"]) == ["20270108", "20270109"]
+    assert store["days/20270108/m2/step"][:].tolist() == [6]
+    assert store["days/20270108/m2/sst"][:].tolist() == [[2, 4, 6]]
+
+
 STEPS = 400
 
 

@@ -47,8 +47,30 @@ class RecordMaker {
   std::uint64_t Position() { return Mostly(Raw(state_.version) - Below(2)); }
 
   std::string Name() {
-    static constexpr std::array kNames{"a", "b", "g", "g/a", "g/b", "g/h/a", "a/a", "", "/", ".."};
+    static constexpr std::array kNames{"a", "b", "g",  "g/a", "g/b", "g/h/a", "a/a",
+                                       "",  "/", "..", "g/1", "g/2", "g/2/a", "g/time"};
     return kNames[Below(kNames.size())];
+  }
+
+  void MakeDeclaration(pb::Edit::Declare& declare) {
+    declare.set_name(Below(2) == 0 ? "g" : Name());
+    switch (Below(6)) {
+      case 0:
+        return declare.set_steps(Name());
+      case 1:
+        return declare.mutable_members()->add_patterns(Below(2) == 0 ? "*" : Name());
+      case 2:
+        declare.mutable_window()->set_dim(Below(2) == 0 ? "time" : "dim_0");
+        return declare.mutable_window()->set_steps(Mostly(Below(9)));
+      case 3:
+        declare.mutable_cycles()->set_steps(Mostly(Below(3)));
+        if (Below(4) == 0) declare.mutable_cycles()->add_members(Name());
+        return declare.mutable_cycles()->set_format(Below(4) == 0 ? Name() : "%n");
+      case 4:
+        return declare.set_retained_cycles(Mostly(Below(3)));
+      default:
+        return declare.set_finish(true);
+    }
   }
 
   void MakeArray(pb::Edit::CreateArray& create) {
@@ -57,6 +79,7 @@ class RecordMaker {
            &spec);
     spec.set_name(Name());
     create.set_attached(Below(8) == 0);
+    create.set_orders_group(Below(4) == 0);
     for (int dim = 0; dim < 2; ++dim) {
       spec.set_shape(dim, Mostly<std::int64_t>(8));
       spec.set_chunks(dim, Mostly(1 + Below(4)));
@@ -98,6 +121,7 @@ class RecordMaker {
       kind = Below(pb::Edit::kAttach + 1);
     }
     if (Below(20) == 0) kind = pb::Edit::kTake;
+    if (Below(12) == 0) kind = pb::Edit::kDeclare;
     switch (static_cast<pb::Edit::KindCase>(kind)) {
       case pb::Edit::KIND_NOT_SET:
       case pb::Edit::kCreateArray:
@@ -131,8 +155,11 @@ class RecordMaker {
       case pb::Edit::kUnpublish:
         return MakeSteps(*edit.mutable_unpublish());
       case pb::Edit::kRetain:
+        edit.mutable_retain()->set_is_own(Below(2) == 0);
         edit.mutable_retain()->set_steps(Mostly(Below(9)));
         return edit.mutable_retain()->set_array(Array());
+      case pb::Edit::kDeclare:
+        return MakeDeclaration(*edit.mutable_declare());
       case pb::Edit::kWatch:
         edit.mutable_watch()->set_key(Below(2));
         return edit.mutable_watch()->set_array(Array());

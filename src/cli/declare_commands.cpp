@@ -1,0 +1,98 @@
+// set-steps, set-members, set-cycles and finish, with which a group says what its calls cover.
+#include "base/status.h"
+#include "cli/commands.h"
+#include "cli/target.h"
+#include "config/quantity.h"
+#include "log/catalog_rules.h"
+
+namespace upwell {
+namespace {
+
+Result<Listing> ListNamed(const Cluster& cluster, const Arguments& arguments) {
+  if (arguments.at("name").empty()) return Error(Code::kInvalidArgument, "NAME is empty");
+  return cluster.List(arguments.at("name"), nullptr, 0);
+}
+
+// Says which of the group's children the edit has deleted.
+Status CommitAndCompare(const Cluster& cluster, const std::string& group, Edit edit) {
+  const auto before = cluster.List(group, nullptr, 1);
+  UPWELL_TRY(cluster.Commit({.edits = {std::move(edit)}}));
+  const auto after = cluster.List(group, nullptr, 1);
+  if (!before.ok() || !after.ok()) return {};  // It has committed, whatever the caller may list.
+  std::set<std::string> gone;
+  for (const auto& [name, attributes] : before->groups) gone.insert(name);
+  for (const ArrayInfo& array : before->arrays) gone.insert(array.spec.name);
+  for (const auto& [name, attributes] : after->groups) gone.erase(name);
+  for (const ArrayInfo& array : after->arrays) gone.erase(array.spec.name);
+  for (const std::string& name : gone) fmt::print("Freed all of {:?}\n", name);
+  return {};
+}
+
+Status SetSteps(const Cluster& cluster, const Arguments& arguments) {
+  UPWELL_LET(group, ListNamed(cluster, arguments));
+  return cluster.Commit({.edits = {edit::SetSteps{group.reference, arguments.at("dim")}}});
+}
+
+Status SetMembers(const Cluster& cluster, const Arguments& arguments) {
+  const std::vector<std::string> patterns = ValuesOf(arguments, "pattern");
+  if (patterns.empty() != arguments.contains("none"))
+    return Error(Code::kInvalidArgument, "give either patterns or --none");
+  UPWELL_LET(group, ListNamed(cluster, arguments));
+  UPWELL_TRY(cluster.Commit({.edits = {edit::SetMembers{group.reference, patterns}}}));
+  if (const auto listing = cluster.List(group.reference); listing.ok()) {
+    const std::vector<std::string> members = MembersOf(*listing);
+    for (const std::string& member : members) fmt::print("{}\n", member);
+    if (members.empty()) fmt::print(stderr, "{:?} has no members so far.\n", listing->name);
+  }
+  return {};
+}
+
+Status SetCycles(const Cluster& cluster, const Arguments& arguments) {
+  CycleRule rule{.format = ValueOr(arguments, "format"), .members = ValuesOf(arguments, "members")};
+  if (rule.format.empty() != arguments.contains("none"))
+    return Error(Code::kInvalidArgument, "give either a format or --none");
+  for (const auto& [flag, count] : {std::pair("steps", &rule.steps), {"count", &rule.count}}) {
+    if (!arguments.contains(flag)) continue;
+    UPWELL_LET(given,
+               Blame(fmt::format("--{}", flag), ParseInteger(arguments.at(flag), 1, INT64_MAX)));
+    *count = given;
+  }
+  UPWELL_LET(group, ListNamed(cluster, arguments));
+  return CommitAndCompare(cluster, group.reference, edit::SetCycles{group.reference, rule});
+}
+
+Status Finish(const Cluster& cluster, const Arguments& arguments) {
+  UPWELL_LET(cycle, ListNamed(cluster, arguments));
+  return CommitAndCompare(cluster, ParentOf(cycle.name), edit::Finish{cycle.reference});
+}
+
+}  // namespace
+
+std::vector<Command> DeclareCommands() {
+  const Option group = {"NAME", "A group", Option::kRequired};
+  return {
+      ClusterCommand("set-steps", "Name the dimension of a group's steps, if it is not time",
+                     "upwell set-steps control step",
+                     {group, {"DIM", "The dimension", Option::kRequired}}, SetSteps),
+      ClusterCommand("set-members", "Say which inner groups a group's calls cover, and list them",
+                     "upwell set-members ensemble 'm*' control",
+                     {group,
+                      {"PATTERN", "Paths below it, with *, ? or [0-9]", Option::kRepeated},
+                      {"--none", "It has no members from now on", Option::kFlag}},
+                     SetMembers),
+      ClusterCommand(
+          "set-cycles", "Say which children of a group are cycles, and when one is finished",
+          "upwell set-cycles forecast %Y-%m-%d --steps 41",
+          {group,
+           {"FORMAT", "Their names, with %Y, %m, %d, %j, %H, %M, %S, or %n for a counter"},
+           {"--steps", "A cycle that has published so many is finished (only `finish` does that)"},
+           {"--members", "A pattern for each cycle's members. Repeat for more", Option::kRepeated},
+           {"--count", "How many members a cycle has"},
+           {"--none", "It has no cycles from now on, and keeps all", Option::kFlag}},
+          SetCycles),
+      ClusterCommand("finish", "Say that a cycle is whole, so that older ones may expire",
+                     "upwell finish forecast/2027-01-06", {{"NAME", "A cycle", Option::kRequired}},
+                     Finish)};
+}
+
+}  // namespace upwell

@@ -1,0 +1,95 @@
+"""Declaring steps, members and cycles by command."""
+
+import json
+
+import numpy as np
+import pytest
+
+
+def new_run(store, name, published, dim="time"):
+    run = store.create_group(name)
+    run.create_array(dim, 4, "i8", dims=dim)[:] = np.arange(4)
+    sst = run.create_array("sst", (4, 2), "f4", dims=(dim, "x"))
+    for step in range(published):
+        sst[step] = step
+        sst.publish(step)
+
+
+def info(cluster, name):
+    return json.loads(cluster.run("info", name, "--json").stdout)
+
+
+def refusal(cluster, *words):
+    done = cluster.run(*words, check=False)
+    assert done.returncode == 2, done
+    return done.stderr
+
+
+def test_an_ensemble_covers_only_its_declared_members(cluster):
+    store = cluster.connect()
+    for name, published in {"m0": 4, "m1": 3, "control": 4, "1": 4, "normals": 4}.items():
+        new_run(store, f"ens/{name}", published)
+    for call in ("retain --steps 1", "wait --step 0", "publish --step 0", "drop --steps 0"):
+        verb, *flags = call.split()
+        assert "set_members" in refusal(cluster, verb, "ens", *flags)
+
+    listed = cluster.run("set-members", "ens", "m*", "control", "[0-9]").stdout
+    assert listed.split() == ["1", "control", "m0", "m1"]
+    cluster.run("retain", "ens/control/sst", "--steps", "all")
+    dry = cluster.run("retain", "ens", "--steps", "1", "--dry-run").stdout
+    assert cluster.run("retain", "ens", "--steps", "1").stdout == dry.replace("Would free", "Freed")
+    assert "ens/m0" in dry and "control" not in dry
+    dropped = {name: store[f"ens/{name}/sst"].dropped for name in ("m0", "control", "normals")}
+    assert dropped == {"m0": [range(2)], "control": [], "normals": []}
+    shown = info(cluster, "ens")
+    assert (shown["members"], shown["retained_steps"], shown["latest"]) == (listed.split(), 1, 2)
+    assert "control/sst" in cluster.run("info", "ens").stdout
+
+    cluster.run("set-members", "ens", "--none")
+    store["ens/m1"].publish(3)
+    assert store["ens/m0/sst"].dropped == [range(2)]
+
+
+def test_only_finished_cycles_count(cluster):
+    store = cluster.connect()
+    for name, published in {"run8": 4, "run9": 4, "run10": 1, "run_mean": 4}.items():
+        new_run(store, f"fc/{name}", published)
+    assert "set_cycles" in refusal(cluster, "retain", "fc", "--cycles", "1", "--dry-run")
+    cluster.run("set-cycles", "fc", "run%n", "--steps", "4")
+    assert '"fc/run8"' in cluster.run("retain", "fc", "--cycles", "1").stdout
+    cycles = info(cluster, "fc")["cycles"]
+    assert (cycles["finished"], cycles["unfinished"]) == (["run9"], ["run10"])
+    assert "no cycle" in refusal(cluster, "finish", "fc/run_mean")
+    assert cluster.run("finish", "fc/run10").stdout == 'Freed all of "fc/run9"\n'
+    assert sorted(store["fc"]) == ["run10", "run_mean"]
+
+
+def test_steps_run_along_time_unless_the_group_says_otherwise(cluster):
+    new_run(cluster.connect(), "run", 2, dim="lead")
+    assert "set_steps" in refusal(cluster, "publish", "run", "--step", "2")
+    cluster.run("set-steps", "run", "lead")
+    cluster.run("publish", "run", "--step", "2")
+    shown = info(cluster, "run")
+    assert (shown["steps"], shown["latest"]) == ("lead", 2)
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        ("set-members", "g"),
+        ("set-members", "g", "m[0"),
+        ("set-members", "g", "../m"),
+        ("set-members", "g", b"\xff".decode(errors="surrogateescape")),
+        ("set-cycles", "g"),
+        ("set-cycles", "g", "%m-%d"),
+        ("set-cycles", "g", "%Y", "--steps", "0"),
+        ("set-cycles", "g", "%Y", "--steps", "3", "--members", "m*"),
+        ("set-cycles", "g", "%Y", "--count", "3"),
+        ("set-cycles", "", "%Y"),
+    ],
+)
+def test_a_wrong_declaration_changes_nothing(cluster, words):
+    cluster.connect().create_group("g")
+    before = info(cluster, "g")
+    assert refusal(cluster, *words)
+    assert info(cluster, "g") == before
