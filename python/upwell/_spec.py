@@ -9,7 +9,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from upwell import _attributes, _native
 from upwell._casting import cast_exactly
-from upwell._fills import default_fill
+from upwell._fills import MARKER_KEYS, default_fill
 
 # Lengths in order, or some of them by dimension. -1 is the whole dimension.
 Chunks = int | Iterable[int] | Mapping[str, int]
@@ -39,13 +39,21 @@ def dims_of(spec: _native.ArraySpec) -> tuple[str, ...]:
     return () if spec.scalar else tuple(spec.dims)
 
 
-def as_stored(spec: _native.ArraySpec, cells: Any) -> NDArray[Any]:
-    """What cells of the array's type would read back as."""
+def equal_cells(a: NDArray[Any], b: NDArray[Any]) -> NDArray[np.bool_]:
+    return np.asarray((a == b) | ((a != a) & (b != b)))
+
+
+def stand_for(spec: _native.ArraySpec, stored: NDArray[Any], given: Any) -> NDArray[np.bool_]:
+    """Which of an array's cells are the given ones, rounded or not. Whether a cell was spared
+    depends on the attributes and the client at the time of its write."""
+    same = equal_cells(stored, np.asarray(given))
     if spec.keep_bits is None:
-        return np.asarray(cells)
-    rounded = np.array(cells, spec.dtype, order="C")
-    _native.round_in_place(spec, rounded)
-    return rounded
+        return same
+    bare, rounded = _native.ArraySpec(), np.array(given, spec.dtype, order="C")
+    bare.dtype, bare.fill_value, bare.keep_bits = spec.dtype, spec.fill_value, spec.keep_bits
+    bare.attributes = {key: text for key, text in spec.attributes.items() if key in MARKER_KEYS}
+    _native.round_in_place(bare, rounded)
+    return same | equal_cells(stored, rounded)
 
 
 def extents(values: int | Iterable[int]) -> list[int]:

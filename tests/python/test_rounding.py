@@ -141,3 +141,47 @@ def test_a_marker_that_the_same_commit_declares_is_not_rounded(store, name):
         change.set_attrs(array, {"missing_value": np.float32(-9999)})
         change.write(array, np.s_[:], [-9999, -9998])
     assert array[:].tolist() == [-9999, -9984]
+
+
+def day_with(number, depth, is_label=False):
+    day = xr.Dataset({"sst": (("time", "y", "x"), field((1, 3, 4))), "depth": depth})
+    day = day.assign_coords(time=xr.date_range(f"2030-01-{number:02}", periods=1))
+    return day.set_coords("depth") if is_label else day
+
+
+NARROWINGS = [
+    BIT_ROUND,
+    BIT_ROUND | {"dtype": "float32", "_FillValue": 1e20},
+    {"dtype": "float32"},
+    {"dtype": "int16", "scale_factor": 0.01, "_FillValue": -9999},
+]
+
+
+@pytest.mark.parametrize("encoding", NARROWINGS)
+@pytest.mark.parametrize("form", ["field", "label", "scalar", "transposed"])
+def test_a_file_with_the_field_that_was_rounded_leaves_it_alone(
+    store, name, tmp_path, encoding, form
+):
+    depth = xr.Variable(("y", "x"), field((3, 4), "f8"))
+    depth[1, 1] = np.nan
+    depth = depth[0, 0] if form == "scalar" else depth
+    upwell.to_upwell(
+        day_with(1, depth, form == "label"), store.url(name), encoding={"depth": encoding}
+    )
+    before = store[f"{name}/depth"][...]
+    given = depth.T if form == "transposed" else depth
+    day_with(2, given, form == "label").to_netcdf(tmp_path / "next.nc")
+    upwell.import_files(tmp_path / "next.nc", store, name, append=True, workers=1)
+    assert store[f"{name}/sst"].shape == (2, 3, 4)
+    np.testing.assert_array_equal(store[f"{name}/depth"][...], before, strict=True)
+
+
+@pytest.mark.parametrize("encoding", NARROWINGS)
+def test_a_file_with_another_field_than_the_rounded_one_is_joined(store, name, tmp_path, encoding):
+    depth = xr.Variable(("y", "x"), field((3, 4), "f8"))
+    upwell.to_upwell(day_with(1, depth), store.url(name), encoding={"depth": encoding})
+    other = depth.copy()
+    other[2, 3] += 1
+    day_with(2, other).to_netcdf(tmp_path / "next.nc")
+    upwell.import_files(tmp_path / "next.nc", store, name, append=True, workers=1)
+    np.testing.assert_allclose(xr.load_dataset(store.url(name)).depth, [depth, other], atol=0.01)

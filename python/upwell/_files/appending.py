@@ -17,7 +17,7 @@ from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, spool
 from upwell._catalog import Contents, join
 from upwell._commit import Draft, check_write_size, commit
-from upwell._files import netcdf_source, overwrites, series
+from upwell._files import narrowing, netcdf_source, overwrites, series
 from upwell._files.labels import grid_variables
 from upwell._files.packing import FACTORS
 from upwell._files.recoding import Share, coding, counted_with, encoded_as
@@ -283,19 +283,27 @@ class Append:
         is_own = path in self._infos
         stored = self._stored if is_own else _as_source(self.session, info.spec.name, {path: info})
         other = series.first_to_differ(self.pool, [stored, *files], path)
+        if other and narrowing.is_narrowed(info.spec):
+            array = Array(self.session, self.session.open_array(info.id))
+            holds = functools.partial(narrowing.holds, self.pool, self.window, array)
+            other = next((file for file in files if not holds(file, path)), None)
         return Difference(other.file) if other else None
 
     def _compare(self, stored: Source, family: Sequence[Source], dim: str) -> set[str]:
-        """Returns the labels that all of them have in common. Whatever else differs is joined."""
-        first, offers = family[0], {}
+        """Returns the labels that all of them have in common, and the rounded arrays that stand
+        for the files' values. Whatever else differs is joined."""
+        first, offers, rounded = family[0], {}, set()
         labels = grid_variables(first.schema)
         for path, variable in first.schema.variables.items():
             group, _, name = (path or next(iter(self._around.own("")))).rpartition("/")
-            if path in stored.schema.variables and (
-                series.may_gain_dim(stored, path, dim)
-                or any(dim in file.schema.variables[path].dims for file in (stored, *family))
-            ):
-                continue
+            if path in stored.schema.variables:
+                if any(dim in file.schema.variables[path].dims for file in (stored, *family)):
+                    continue
+                own = self._infos[path]
+                if narrowing.is_narrowed(own.spec) and not self._differs(own, family, path, ()):
+                    rounded.add(path)
+                if series.may_gain_dim(stored, path, dim):
+                    continue
             # Each file has its own width for text.
             dims = variable.dims[:-1] if variable.dtype == "S1" else variable.dims
             sizes = {d: n for d, n in zip(dims, variable.shape, strict=False) if d}
@@ -304,7 +312,7 @@ class Append:
                 offer = replace(offer, differs=functools.partial(self._differs, info, family, path))
             offers[offer] = path
         verdict = compare(self._around, list(offers), beside="join", remedy=_REMEDY)
-        return {offers[offer] for offer in verdict.agreed}
+        return rounded | {offers[offer] for offer in verdict.agreed}
 
     def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         steps: dict[str, NDArray[Any]] = {}

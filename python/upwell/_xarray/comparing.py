@@ -6,7 +6,6 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
-from numpy.typing import NDArray
 
 from upwell import _native
 from upwell._agreement import (
@@ -24,16 +23,12 @@ from upwell._catalog import Contents
 from upwell._commit import Draft
 from upwell._fills import fill_means_missing
 from upwell._session import Session
-from upwell._spec import as_stored, dims_of
+from upwell._spec import dims_of, equal_cells, stand_for
 from upwell._xarray.encoding import encode_like
 
 Region = str | Mapping[str, Any]
 
 _REMEDY = "make the data match, or use drop_vars({!r}) if what is stored holds for it too"
-
-
-def _equal(a: NDArray[Any], b: NDArray[Any]) -> NDArray[np.bool_]:
-    return np.asarray((a == b) | ((a != a) & (b != b)))
 
 
 @dataclass(frozen=True)
@@ -53,9 +48,9 @@ class _Given:
         for part in boxes(shape, grown(unit, shape, array.dtype.itemsize, 8 * BLOCK_BYTES)):
             spans = zip(box, part, strict=True)
             stored = array[(*(slice(b.start + p.start, b.start + p.stop) for b, p in spans), ...)]
-            if (same := _equal(stored, as_stored(info.spec, self.cells[(*part, ...)]))).all():
+            if (same := stand_for(info.spec, stored, self.cells[(*part, ...)])).all():
                 continue
-            blank = _equal(stored, array.fill_value)
+            blank = equal_cells(stored, array.fill_value)
             if not fill_means_missing(info.spec):
                 blank &= is_frame and blank.all()
             if not (same | blank).all():

@@ -24,21 +24,12 @@ from upwell._fills import (
 )
 from upwell._schema import Variable, text_width
 from upwell._spec import dims_of, stored_dtype
+from upwell._xarray.asking import asked_bits, asked_chunks, check_encoding, spare_marker
 from upwell._xarray.coding import CODING_KEYS, SCALE_KEYS, as_announced, encode, is_time
 from upwell._xarray.times import time_encoding
 from upwell._xarray.values import MAX_LOADED_BYTES, prepared
 
 _PACKING_KEYS = (*SCALE_KEYS, *MARKER_KEYS, "_Unsigned", "dtype")
-_CHUNK_KEYS = ("chunks", "chunksizes")
-_ASKABLE_KEYS = {
-    *(*CODING_KEYS, *_CHUNK_KEYS, "quantize_mode", "significant_digits"),
-    *("coordinates", *conventions.CF_RELATED_DATA),
-}
-# Lossless compression and checksums, which every array has, and xarray's notes about a file.
-_MET_KEYS = {
-    *("zlib", "complevel", "compression", "shuffle", "fletcher32", "contiguous"),
-    *("compressor", "compressors", "shards", "source", "original_shape", "preferred_chunks"),
-}
 
 
 @dataclass
@@ -48,40 +39,6 @@ class Encoded:
     variable: Variable
     cells: Any
     is_lazy: bool
-
-
-def check_encoding(dataset: xr.Dataset, encoding: Mapping[str, Mapping[str, Any]]) -> None:
-    """Refuses what would be left unused."""
-    if absent := encoding.keys() - dataset.variables.keys():
-        raise ValueError(f"encoding= names {sorted(absent)}, which the dataset does not have")
-    for name, asked in encoding.items():
-        is_timeless = dataset.variables[name].dtype.kind not in "MmO"
-        usable = _ASKABLE_KEYS - ({"units", "calendar"} if is_timeless else set())
-        if unknown := sorted(asked.keys() - usable - _MET_KEYS):
-            raise ValueError(
-                f"encoding= has {unknown} for {name!r}, but Upwell takes only {sorted(usable)} "
-                "for it"
-            )
-
-
-def _asked_chunks(name: str, variable: xr.Variable, asked: Mapping[str, Any]) -> Any:
-    given = next((asked[key] for key in _CHUNK_KEYS if asked.get(key) is not None), None)
-    if given is None:
-        return None
-    lengths = np.full(variable.ndim, given) if np.ndim(given) == 0 else np.asarray(given)
-    if lengths.shape != (variable.ndim,) or (lengths.size and lengths.dtype.kind not in "iu"):
-        raise ValueError(f"the chunks of {name!r} need a length for each of {variable.dims}")
-    return tuple(lengths.tolist()) or None
-
-
-def _asked_bits(name: str, variable: xr.Variable, asked: Mapping[str, Any]) -> Any:
-    """As in netCDF4, the mode means nothing without the digits, which for BitRound are bits."""
-    bits = asked.get("significant_digits")
-    if bits is not None and asked.get("quantize_mode") != "BitRound":
-        raise ValueError(f"significant_digits for {name!r} needs quantize_mode='BitRound'")
-    if bits is not None and is_time(variable):
-        raise ValueError(f"{name!r} holds times, which cannot be rounded")
-    return bits
 
 
 def _text_dtype(variable: xr.Variable, asked: Mapping[str, Any], roomy: bool) -> np.dtype[Any]:
@@ -120,12 +77,6 @@ def _stored_form(variable: xr.Variable, encoding: Mapping[str, Any]) -> xr.Varia
     return xr.Variable((), np.zeros((), stored_dtype(dtype)), form.attrs)
 
 
-def _spare_marker(dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> Any:
-    """The least signed integer or the greatest unsigned one, which packing seldom reaches."""
-    is_signed = dtype.kind == "i" and attrs.get("_Unsigned") != "true"
-    return np.array(np.iinfo(dtype).min if is_signed else -1).astype(dtype)[()]
-
-
 def _describe(
     name: str, variable: xr.Variable, encoding: Mapping[str, Any], is_frame: bool
 ) -> tuple[Variable, Any]:
@@ -139,7 +90,7 @@ def _describe(
     # What the variable's own attributes declare is already applied to its values.
     coding = {key: value for key, value in attrs.items() if key not in variable.attrs}
     if dtype.kind in "iu" and variable.dtype.kind in "fMmO" and not markers(attrs, dtype).size:
-        spare = {"_FillValue": _spare_marker(dtype, attrs)}
+        spare = {"_FillValue": spare_marker(dtype, attrs)}
         is_coded = (is_time(variable) or coding.keys() & SCALE_KEYS) and variable.dims != (name,)
         if dtype == np.int64 and is_time(variable):
             described.fill_value = NOT_A_TIME
@@ -148,6 +99,13 @@ def _describe(
                 cells = encode(name, variable, dtype, coding | spare)
                 return replace(described, attrs=attrs | spare), cells
     return described, encode(name, variable, dtype, coding)
+
+
+def _is_narrowed(variable: xr.Variable, described: Variable) -> bool:
+    """Whether floats are rounded to a packing or a smaller type."""
+    is_packed = any(key in described.attrs and key not in variable.attrs for key in SCALE_KEYS)
+    is_smaller = described.dtype.kind in "fc" and not np.can_cast(variable.dtype, described.dtype)
+    return variable.dtype.kind in "fc" and (is_packed or is_smaller)
 
 
 def _unpacked(encoding: Mapping[str, Any]) -> dict[str, Any]:
@@ -259,8 +217,9 @@ def encode_new(
             described, cells = _describe(name, variable, _unpacked(own), False)
         described.notes |= {"text": True} if is_text else {}
         described.notes |= {"any_calendar": True} if name in undecided - bounded.keys() else {}
-        described.asked_chunks = _asked_chunks(name, variable, asked)
-        described.keep_bits = _asked_bits(name, variable, asked)
+        described.notes |= {"narrowed": True} if _is_narrowed(variable, described) else {}
+        described.asked_chunks = asked_chunks(name, variable, asked)
+        described.keep_bits = asked_bits(name, variable, asked)
         result[name] = Encoded(described, cells, is_lazy)
     for bounds, time in bounded.items():  # CF would have bounds inherit these.
         ours, theirs = result[bounds].variable.attrs, result[time].variable.attrs

@@ -6,16 +6,16 @@ from typing import Any
 
 import xarray as xr
 
-from upwell._agreement import Beside
+from upwell._agreement import Beside, Surroundings
 from upwell._catalog import Contents, exists
 from upwell._cluster import locate
 from upwell._commit import after_commit
 from upwell._group import Group
 from upwell._staging import check_no_frame_waits
+from upwell._xarray.asking import check_stored_as_asked
 from upwell._xarray.comparing import Update
 from upwell._xarray.copying import write_region_in_blocks
 from upwell._xarray.creating import Layout, add, create
-from upwell._xarray.encoding import check_encoding
 from upwell._xarray.updating import agreed_labels, append, write_atomically, write_later
 from upwell.errors import AlreadyExists
 
@@ -60,8 +60,8 @@ def to_upwell(
     dataset. `region` (slices by dimension, or "auto") overwrites cells in one commit, or with
     `atomic=False` in one for each block, once all are computed. Both write straight from dask's
     workers, keep the stored units and packing, and refuse values that those cannot hold, and
-    coordinates that differ. An append repeats a label of an axis whose labels are unique only with
-    `repeat_labels`.
+    coordinates that differ. An append refuses an `encoding` that the stored arrays do not have. It
+    repeats a label of an axis whose labels are unique only with `repeat_labels`.
 
     With `compute=False`, dask arrays are left to the returned `Delayed`. A new dataset then appears
     at once, with fill in their place, as a frame for regions. It replaces an old one only once they
@@ -105,8 +105,10 @@ def to_upwell(
     contents = Contents.fetch(session, ref)
     check_no_frame_waits(session, [f"{contents.name}/{path}" for path in tree])
     if append_dim is not None:
-        for path, own in encodings.items():  # Only a first append uses it, but any may misspell it.
-            check_encoding(tree.get(path, xr.Dataset()), own)
+        if encoding:
+            stored = Surroundings(session, contents)
+            for path, own in encodings.items():
+                check_stored_as_asked(stored, path, tree.get(path, xr.Dataset()), own)
         beside: Beside = "skip" if mode == "a-" else "compare"
         return append(Update(session, contents, tree, beside, append_dim=append_dim), repeat_labels)
     if region is None:
