@@ -63,7 +63,6 @@ void BindCluster(nb::module_& module) {
       .def("find_dates", Blocking(&Cluster::FindDates), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
            nb::arg().none())
       .def("plan_drop_dates", Blocking(&Cluster::PlanDropDates))
-      .def("plan_retain_cycles", Blocking(&Cluster::PlanRetainCycles))
       .def("stat_sources", Blocking(&Cluster::StatSources))
       .def("list_source", Blocking(&Cluster::ListSource))
       .def("read_source", ReadSource, nb::arg(), nb::arg(), nb::arg(), nb::arg("pin") = "")

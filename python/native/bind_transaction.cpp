@@ -82,6 +82,11 @@ void BindTransaction(nb::module_& module) {
       .def("unpublish", AddEdit<edit::Unpublish, Id, Step>)
       .def("take", AddEdit<edit::Take, Id, Step, Step, bool>)
       .def("retain", AddEdit<edit::Retain, Id, Step>)
+      .def("set_steps", AddEdit<edit::SetSteps, Name, Name>)
+      .def("set_members", AddEdit<edit::SetMembers, Name, std::vector<Name>>)
+      .def("set_cycles", AddEdit<edit::SetCycles, Name, CycleRule>)
+      .def("retain_cycles", AddEdit<edit::RetainCycles, Name, Step>)
+      .def("finish", AddEdit<edit::Finish, Name>)
       .def("watch", AddEdit<edit::Watch, Id, std::uint64_t>)
       .def("expect_unwritten", AddEdit<edit::ExpectUnwritten, Id, std::uint64_t>)
       .def("add_ticket", [](Transaction& self,
@@ -116,6 +121,9 @@ void BindTransaction(nb::module_& module) {
       .def_static("of", [](const Listing& listing,
                            const Name& dim) { return Check(GroupSteps::Of(listing, dim)); })
       .def_static("along", &GroupSteps::Along)
+      .def_prop_ro("runs", &GroupSteps::Runs)
+      .def_prop_ro("name", &GroupSteps::name)
+      .def_prop_ro("has_steps", [](const GroupSteps& self) { return !self.ordered().empty(); })
       .def_prop_ro("dim", &GroupSteps::dim)
       .def_prop_ro("arrays", &GroupSteps::arrays)
       .def_prop_ro("length", &GroupSteps::length)

@@ -10,6 +10,7 @@ NB_MODULE(_native, module) {
   module.def("usable_cores", upwell::UsableCores);
   upwell::python::BindInfo(module);
   upwell::python::BindLabels(module);
+  upwell::python::BindDeclarations(module);
   upwell::python::BindSource(module);
   upwell::python::BindTransaction(module);
   upwell::python::BindArray(module);

@@ -18,6 +18,7 @@ from upwell import _interrupts, _native, _persisting, _reading, _reducing, _stre
 from upwell._attributes import Attributes
 from upwell._commit import Draft, after_commit, commit
 from upwell._dates import DatesOrSteps, as_steps
+from upwell._declaring import checked_count, is_finished
 from upwell._fills import fill_of
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
 from upwell._interrupts import threads
@@ -25,7 +26,7 @@ from upwell._layouts import Layout, layout_chunks
 from upwell._session import Session
 from upwell._spec import Chunks, dims_of, extents, shape_of
 from upwell._stats import ReaderStats
-from upwell._steps import checked_step, checked_window, kept_runs, steps_to_drop, wait_limit
+from upwell._steps import checked_step, kept_runs, steps_to_drop, wait_limit
 from upwell.errors import Dropped, NotFound
 
 # Copies of one pickled handle are one reader in each process, so the prefetcher sees their sweep.
@@ -205,9 +206,9 @@ class Array:
 
     def retain(self, steps: int | None, *, dim: str | None = None) -> None:
         """Keeps this many steps, up to the newest published one. Older ones are dropped, now and
-        whenever a step is published. None keeps all from now on. `dim` confirms an ordering
-        dimension that does not look like time."""
-        info, window = self._native.refresh(), checked_window(steps)
+        whenever a step is published. None keeps all from now on. Either overrides any group's
+        window. `dim` confirms an ordering dimension that is not that of the steps."""
+        info, window = self._native.refresh(), checked_count(steps, "the steps to retain")
         if window:
             self._session.writer().steps_of(info.spec.name, dim or "", None).check_unambiguous()
         commit(self._session, lambda draft: draft.edits.retain(info.id, window))
@@ -215,6 +216,14 @@ class Array:
     @property
     def retained_steps(self) -> int | None:
         return self._native.refresh().retained_steps
+
+    def finish(self) -> None:
+        """As `Group.finish`, for a cycle that is one array."""
+        commit(self._session, lambda draft: draft.edits.finish(self._ref))
+
+    @property
+    def finished(self) -> bool:
+        return is_finished(self._native.refresh().spec.attributes)
 
     def latest(self) -> int | None:
         """The newest published step."""
@@ -243,7 +252,8 @@ class Array:
         def build(draft: Draft) -> range:
             listing = _native.Listing()
             listing.arrays = [info := self._native.refresh()]
-            return draft.append(self._session, listing, order, {info.id: value}, repeat_labels=True)
+            run = _native.GroupSteps.along(listing, order)
+            return draft.append(self._session, run, {info.id: value}, repeat_labels=True)
 
         return commit(self._session, build)
 

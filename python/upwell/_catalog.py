@@ -1,14 +1,16 @@
 """One group's arrays and attributes, as they all were at one version."""
 
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from upwell import _attributes, _native
 from upwell._array import Array, open_arrays
 from upwell._session import Session
 from upwell._spec import dims_of
+from upwell.errors import InvalidArgument, NotFound
 
-_OWN_STEPS = "upwell:own_steps:"  # As in log/own_steps.h.
+# With a dimension, the attribute of a group that holds it without a coordinate.
+HOLDS_KEY = _native.HOLDS_KEY
 
 
 def join(group: str, name: str) -> str:
@@ -17,6 +19,10 @@ def join(group: str, name: str) -> str:
     if not name:
         raise ValueError("a name cannot be empty")
     return f"{group}/{name}" if group else name
+
+
+def parent_of(path: str) -> str:
+    return path.rpartition("/")[0]
 
 
 def exists(session: Session, name: str) -> bool:
@@ -68,10 +74,20 @@ class Contents:
         for name, group in self.groups.items():
             yield from group.walk(join(path, name))
 
+    def path_of(self, info: _native.ArrayInfo) -> str:
+        """That of an array in or below it. A lone array's is the last part of its name."""
+        top = parent_of(self.name) if self.lone else self.name
+        return info.spec.name.removeprefix(f"{top}/") if top else info.spec.name
+
+    def by_path(self) -> dict[str, _native.ArrayInfo]:
+        """The arrays in and below it."""
+        return {join(at, n): info for at, group in self.walk() for n, info in group.arrays.items()}
+
     def listing(self) -> _native.Listing:
         listing = _native.Listing()
         listing.arrays = [info for _, group in self.walk() for info in group.arrays.values()]
-        listing.groups = {group.name: group.attributes for _, group in self.walk()}
+        if not self.lone:
+            listing.groups = {group.name: group.attributes for _, group in self.walk()}
         return listing
 
     def ordered_arrays(self) -> dict[str, _native.ArrayInfo]:
@@ -96,29 +112,28 @@ class Contents:
             raise ValueError(f"{self.name!r} has no dimension {dim!r}, only {tuple(self.sizes())}")
         return found
 
-    def sharing(
-        self, dim: str, given: Container[str] | None = None
-    ) -> dict[str, _native.ArrayInfo]:
-        """`along`, with the arrays of the inner groups that share those steps, by path. With
-        `given`, only those that grow when these paths get steps."""
-        self.along(dim)
-        infos = {join(path, n): i for path, group in self.walk() for n, i in group.arrays.items()}
-        series = _native.GroupSteps.along(self.listing(), dim)
-        if given is not None:
-            series = series.growing({info.id for path, info in infos.items() if path in given})
-        ids = {info.id for info in series.arrays}
-        return {path: info for path, info in infos.items() if info.id in ids}
+    def steps_dim(self) -> str | None:
+        """What it has declared, or else `time`. None if neither it nor its members have steps."""
+        try:
+            return _native.GroupSteps.of(self.listing(), "").dim
+        except (NotFound, InvalidArgument):
+            return _native.declarations_in(self.attributes).steps or None
 
     def groups_sharing(self, dim: str, path: str = "") -> set[str]:
-        """The paths of this group, which is at `path`, and of those that share its steps."""
-        groups = {name.rpartition("/")[0] for name in self.sharing(dim)}
+        """The paths of this group, which is at `path`, and of those in its run."""
+        runs = _native.GroupSteps.along(self.listing(), dim).runs
+        groups = {parent_of(self.path_of(i)) for r in runs if r.name == self.name for i in r.arrays}
         return {join(path, group) if group else path for group in groups}
 
+    def is_undeclared(self) -> bool:
+        """Whether it has neither named the dimension of its steps, nor has a `time`."""
+        if self.lone or any(map(self.attributes.get, (_native.STEPS_KEY, _native.ORDER_KEY))):
+            return False
+        return not _native.GroupSteps.along(self.listing(), "time").arrays
+
     def own_dims(self) -> set[str]:
-        """Those along which it is marked as sharing no steps with the groups above it."""
-        return {
-            key.removeprefix(_OWN_STEPS) for key in self.attributes if key.startswith(_OWN_STEPS)
-        }
+        """Those that it holds without a coordinate, and so shares with no group above it."""
+        return {key.removeprefix(HOLDS_KEY) for key in self.attributes if key.startswith(HOLDS_KEY)}
 
     def labels(self, dim: str) -> set[str]:
         """The arrays that label a dimension: its coordinate, times along it, and their bounds."""

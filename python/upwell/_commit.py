@@ -147,17 +147,16 @@ class Draft:
     def append(
         self,
         session: Session,
-        listing: _native.Listing,
-        dim: str,
+        run: _native.GroupSteps,
         values: Mapping[int, Any],
         *,
+        count: int = 0,
         publish: bool = True,
         repeat_labels: bool = False,
     ) -> range:
-        """Adds steps to the listing's arrays, and gives their indices. `values` are one step or
-        several, by the arrays' ids. The C++ client decides where they go."""
-        series = _native.GroupSteps.along(listing, dim).growing(set(values))
-        infos = {info.id: info for info in series.arrays}
+        """Adds steps to one run, and gives their indices. `values` are one step or several, by the
+        arrays' ids. Without any, `count` says how many. The C++ client decides where they go."""
+        dim, infos = run.dim, {info.id: info for info in run.arrays}
         converted = {
             array: value
             if isinstance(value, Promised)
@@ -169,12 +168,12 @@ class Draft:
             infos[array].spec.name: steps.shape[infos[array].spec.dims.index(dim)]
             for array, steps in cells.items()
         }
-        if len(set(counts.values())) != 1:
+        if len(set(counts.values())) > 1:
             raise ValueError(f"every array must get as many steps along {dim!r}, but got {counts}")
         given = {array: None if isinstance(c, Promised) else c for array, c in cells.items()}
         check_write_size(sum(c.nbytes for c in given.values() if c is not None), "append less")
-        count = max(counts.values())
-        added = series.append(session.writer(), self.edits, count, given, publish, repeat_labels)
+        count = max(counts.values(), default=count)
+        added = run.append(session.writer(), self.edits, count, given, publish, repeat_labels)
         for info in infos.values() if count else ():
             shape, axis = list(self.shape(info)), info.spec.dims.index(dim)
             spans = [range(length) for length in shape]

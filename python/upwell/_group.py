@@ -12,12 +12,13 @@ from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._attributes import Attributes
 from upwell._catalog import Contents, exists, join
-from upwell._commit import Draft, commit
+from upwell._commit import Draft, after_commit, commit
 from upwell._dates import DatesOrSteps, as_dates
-from upwell._growing import append_to_all
+from upwell._declaring import checked_count, checked_dim, checked_patterns, cycle_rule, is_finished
+from upwell._growing import append_to_all, covered_runs, dim_to_append
 from upwell._session import Session
 from upwell._spec import Chunks, make_spec
-from upwell._steps import checked_step, checked_window, steps_to_drop, wait_limit
+from upwell._steps import checked_step, steps_to_drop, wait_limit
 from upwell._transaction import Transaction
 from upwell.errors import NotFound, TimedOut
 
@@ -60,8 +61,13 @@ class Namespace:
         )  # fmt: skip
         return Array(self._session, self._session.writer().create_array(spec))
 
-    def create_group(self, name: str, attrs: Mapping[str, Any] | None = None) -> "Group":
+    def create_group(
+        self, name: str, attrs: Mapping[str, Any] | None = None, *, steps: str | None = None
+    ) -> "Group":
+        """`steps` names the dimension along which its steps run, if that is not "time"."""
         path, stored = join(self._ref, name), _attributes.encode(attrs or {})
+        if steps is not None:
+            stored[_native.STEPS_KEY] = checked_dim(steps)
         return Group(self._session, self._session.writer().create_group(path, stored))
 
     def open(self, name: str, *, read_only: bool = False, snapshot: str | None = None) -> Any:
@@ -142,26 +148,88 @@ class Group(Namespace):
         """A handle to this version of all below. With a name, it lasts until it is deleted."""
         return Group(self._session.frozen(0, self._ref, name), self._ref)
 
+    def set_steps(self, dim: str) -> None:
+        """Says that its steps run along this dimension."""
+        dim = checked_dim(dim)
+        commit(self._session, lambda draft: draft.edits.set_steps(self._ref, dim))
+
+    @property
+    def steps(self) -> str | None:
+        """The dimension of its steps. None if it has declared none, and has no `time`."""
+        return self._contents().steps_dim()
+
+    def set_members(self, *patterns: str) -> builtins.list[str]:
+        """Makes its calls cover the groups whose paths below it fit a pattern, such as "m*", now or
+        later. Returns the present ones. The patterns replace the earlier ones."""
+        given = checked_patterns(patterns)
+        commit(self._session, lambda draft: draft.edits.set_members(self._ref, given))
+        with after_commit("the members were declared"):
+            return self.members
+
+    @property
+    def members(self) -> builtins.list[str]:
+        """The paths of the present ones."""
+        return _native.members_of(self._listing())
+
+    def set_cycles(
+        self,
+        format: str | None,
+        *,
+        steps: int | None = None,
+        members: str | Iterable[str] | None = None,
+        count: int | None = None,
+    ) -> None:
+        """Says that the children whose names fit `format`, as "%Y-%m-%d" or "run%n", are cycles.
+
+        Each has the `members`, and is finished once its run and `count` of them have published
+        `steps` steps. Without `steps`, call `finish`. None ends the cycles and their retention.
+        """
+        rule = cycle_rule(format, steps, members, count)
+        commit(self._session, lambda draft: draft.edits.set_cycles(self._ref, rule))
+
+    @property
+    def cycles(self) -> builtins.list[str]:
+        """Their names, oldest first, finished or not."""
+        return [cycle.name for cycle in _native.cycles_of(self._listing())]
+
+    def retain_cycles(self, cycles: int | None) -> None:
+        """Deletes the cycles that are older than this many finished ones, now and whenever one is
+        finished. None ends that. Refused until `set_cycles`."""
+        count = checked_count(cycles, "the cycles to retain")
+        commit(self._session, lambda draft: draft.edits.retain_cycles(self._ref, count))
+
+    def finish(self) -> None:
+        """Says that this cycle is whole. An `unpublish` inside it undoes that."""
+        commit(self._session, lambda draft: draft.edits.finish(self._ref))
+
+    @property
+    def finished(self) -> bool:
+        """Whether it is a cycle that counts towards `retain_cycles`."""
+        return is_finished(self._contents(levels=0).attributes)
+
+    def _listing(self) -> _native.Listing:
+        return self._session.list(self._ref, missing_ok=False)
+
     def append(
         self, values: Mapping[str, Any], dim: str | None = None, *, repeat_labels: bool = False
     ) -> range:
-        """Adds and publishes steps of every array that has `dim`, and returns their indices.
+        """Adds and publishes steps of its run and its members, and returns their indices.
 
-        `values` are stored as they are, by array name. `dim` is the arrays' ordering dimension
-        unless given. Safe from many clients at once. Labels that are unique stay so, unless
-        `repeat_labels` is set. After `unpublish`, the steps take the place of the withdrawn ones,
-        unless their labels come after all of those.
+        `values` are stored as they are, by path. `dim` is that of the group's steps unless given.
+        Safe from many clients at once. Labels that are unique stay so, unless `repeat_labels` is
+        set. After `unpublish`, the steps take the place of the withdrawn ones, unless their labels
+        come after all of those.
         """
 
         def build(draft: Draft) -> range:
             contents = self._contents()
-            along = dim or _ordering_dim(contents, values)
-            return append_to_all(self._session, draft, contents, along, values, repeat_labels)
+            runs = covered_runs(contents, dim or dim_to_append(contents, values), values)
+            return append_to_all(self._session, draft, contents, runs, values, repeat_labels)
 
         return commit(self._session, build)
 
     def resize(self, /, **lengths: Any) -> None:
-        """Grows dimensions in every array that has them.
+        """Grows dimensions in its run and its members.
 
         Give each a new length, or a dict with the new steps' labels by array name, as in
         `resize(time={"time": [48, 54]})`. Labels are needed where fill would pass for one.
@@ -174,9 +242,9 @@ class Group(Namespace):
         return self._session.client.steps_of(self._ref, dim or "", self._session.snapshot)
 
     def publish(self, step: int, *, dim: str | None = None) -> None:
-        """Says, for all arrays at once, that a step is whole.
+        """Says, for its run and its members at once, that a step is whole.
 
-        Steps run along the ordering dimension of the group's variables, unless `dim` names another.
+        Steps run along `time`, unless the group has declared another dimension or `dim` names one.
         Arrays without it, such as a mask, take no part, here or in the calls below.
         """
         step = checked_step(step)
@@ -188,23 +256,16 @@ class Group(Namespace):
         commit(self._session, lambda draft: self._steps(dim).unpublish(step, draft.edits))
 
     def retain(self, steps: int | None, *, dim: str | None = None) -> None:
-        """`Array.retain`, for its arrays and those that join later, except the labels of steps.
+        """`Array.retain`, for its run and its members, now and later, except the labels of steps.
 
         The window follows the newest step that all of them have published.
         """
-        window = checked_window(steps)
+        window = checked_count(steps, "the steps to retain")
         commit(self._session, lambda draft: self._steps(dim).retain(window, draft.edits))
-
-    def retain_cycles(self, cycles: int | None) -> None:
-        """Keeps this many children, whose names differ only in their numbers. Those with older
-        dates are deleted, now and whenever a new one publishes a step. None ends that."""
-        count = checked_window(cycles)
-        client = self._session.writer()
-        commit(self._session, lambda d: d.edits.extend(client.plan_retain_cycles(self._ref, count)))
 
     def latest(self, *, dim: str | None = None) -> int | None:
         """The newest step that all arrays have published."""
-        listing = self._session.list(self._ref, missing_ok=False)
+        listing = self._listing()
         try:
             return _native.GroupSteps.of(listing, dim or "").latest
         except NotFound:  # It is still being made.
@@ -242,13 +303,3 @@ class Group(Namespace):
 
     def __repr__(self) -> str:
         return f"<upwell.Group {_native.plain_name(self._ref)!r}>"
-
-
-def _ordering_dim(contents: Contents, names: Iterable[str]) -> str:
-    orders = {contents.arrays[name].spec.order for name in names if name in contents.arrays}
-    if len(orders) != 1:
-        raise ValueError(
-            f"give values for arrays of {contents.name!r} that share an ordering dimension, "
-            f"or name one with dim=; its arrays are {tuple(contents.arrays)}"
-        )
-    return orders.pop()

@@ -10,6 +10,7 @@ import numpy as np
 
 from upwell import _attributes, _native
 from upwell._blocks import grown
+from upwell._catalog import HOLDS_KEY, join, parent_of
 from upwell._fills import has_time_units
 from upwell._spec import make_spec
 
@@ -49,6 +50,22 @@ class Schema:
     groups: dict[str, GroupSchema]
     variables: dict[str, Variable]
     unlimited: list[str] = field(default_factory=list)
+
+    def only_unlimited(self) -> str | None:
+        """If its variables have just one such dimension, their steps run along it."""
+        used = set(filter(self.has, {*self.unlimited}))
+        return next(iter(used)) if len(used) == 1 else None
+
+    def has(self, dim: str | None) -> bool:
+        return any(dim in sizes for sizes in self.sizes().values())
+
+    def sizes(self) -> dict[str, dict[str, int]]:
+        """The named dimensions of each group's own variables."""
+        sizes: dict[str, dict[str, int]] = {path: {} for path in ("", *self.groups)}
+        for path, own in self.variables.items():
+            lengths = zip(own.dims, own.shape, strict=True)
+            sizes[parent_of(path)] |= {dim: length for dim, length in lengths if dim}
+        return sizes
 
     def time_dims(self) -> list[str]:
         """The dimensions that may order the data, the likeliest first."""
@@ -123,14 +140,19 @@ def _shatters_labels(path: str, variable: Variable, chunks: Mapping[str, int]) -
 
 
 def array_specs(
-    schema: Schema, chunks: Mapping[str, int] | None, order: str | None
+    schema: Schema,
+    chunks: Mapping[str, int] | None,
+    order: str | None,
+    steps: Mapping[str, str | None] | None = None,
 ) -> dict[str, _native.ArraySpec]:
-    """Complete specs, by path. `chunks` gives lengths by dimension, and -1 means all of it."""
+    """Complete specs, by path. `chunks` gives lengths by dimension, and -1 means all of it. `steps`
+    has the dimension of each group that is stored already."""
     sizes: dict[str, dict[str, int]] = {group: {} for group in ("", *schema.groups)}
-    orders = [order, *schema.time_dims()]
+    times = schema.time_dims()
     specs = {}
     for path, variable in schema.variables.items():
         dims = _stored_dims(variable, sizes[path.rpartition("/")[0]])
+        orders = [order, (steps or {}).get(parent_of(path)), *times]
         notes = variable.notes | {"attributes": list(variable.attrs)}
         if tuple(dims) != variable.dims:
             notes["dims"] = variable.dims
@@ -149,15 +171,44 @@ def array_specs(
     return specs
 
 
-def group_attributes(schema: Schema) -> dict[str, dict[str, str]]:
-    """What each group stores, by path."""
-    members: dict[str, list[str]] = {path: [] for path in ("", *schema.groups)}
+def _held_dims(schema: Schema, steps: str) -> dict[str, set[str]]:
+    """For each group, the dimensions without a coordinate that it takes from no group above: its
+    file defines them there, or they have another length. The root only holds its inner groups'
+    steps, so that it may still use the coordinates of the place where it is stored."""
+    sizes, held, seen = schema.sizes(), dict[str, set[str]](), dict[str, dict[str, int]]()
+    for path in sorted(schema.groups):
+        defined = {dim for dim, *_ in schema.groups[path].notes.get("dimensions", [])}
+        above = seen.get(parent_of(path), {}) if path else {}
+        seen[path] = above | sizes[path]
+        if not path:
+            defined &= {steps} if any(steps in own for at, own in sizes.items() if at) else set()
+        own = defined | {
+            dim for dim, length in sizes[path].items() if above.get(dim, length) != length
+        }
+        coordinates = {dim: schema.variables.get(join(path, dim)) for dim in own}
+        held[path] = {dim for dim, v in coordinates.items() if not v or v.dims[:1] != (dim,)}
+    return held
+
+
+def group_attributes(
+    schema: Schema, steps: str | None = None, order: str | None = None
+) -> dict[str, dict[str, str]]:
+    """What each group stores, by path. One that has the dimension declares it: that of `steps`, or
+    else the only unlimited one, or else that of `order`."""
+    steps = steps or schema.only_unlimited()
+    sizes, held = schema.sizes(), _held_dims(schema, steps or order or "time")
+    names: dict[str, list[str]] = {path: [] for path in sizes}
     for path in schema.variables:
-        group, _, name = path.rpartition("/")
-        members[group].append(name)
-    return {
-        path: _attributes.encode(
-            group.attrs, group.notes | {"attributes": list(group.attrs), "arrays": members[path]}
-        )
-        for path, group in schema.groups.items()
-    }
+        parent, _, name = path.rpartition("/")
+        names[parent].append(name)
+    stored = {}
+    for path, group in schema.groups.items():
+        notes = group.notes | {"attributes": list(group.attrs), "arrays": names[path]}
+        stored[path] = _attributes.encode(group.attrs, notes)
+        stored[path] |= {HOLDS_KEY + dim: "true" for dim in held[path]}
+        has = sizes[path].keys() | held[path]
+        if steps in has:
+            stored[path][_native.STEPS_KEY] = str(steps)
+        elif order in has:
+            stored[path][_native.ORDER_KEY] = str(order)
+    return stored

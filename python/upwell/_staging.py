@@ -129,7 +129,11 @@ class Staging:
         batch.create_group(
             self._group, _attributes.encode({}, {"for": self.target}) | (notes or {})
         )
-        for path in [*sorted(groups), *arrays]:
+        # A variable joins the run of the coordinate that it finds.
+        in_turn = sorted(
+            arrays, key=lambda p: (arrays[p].dims[:1] != p.split("/")[-1:], p.count("/"))
+        )
+        for path in [*sorted(groups), *in_turn]:
             if batch_bytes > MAX_BATCH_BYTES:
                 client.commit(batch)
                 batch, batch_bytes = _native.Transaction(), 0

@@ -54,13 +54,6 @@ def kept_runs(info: _native.ArrayInfo) -> list[slice]:
     return list(map(slice, edges[::2], [*edges[1::2], info.spec.shape[info.order_dim]]))
 
 
-def checked_window(steps: int | None) -> int:
-    """As the client takes it: zero keeps all."""
-    if steps is not None and (isinstance(steps, bool) or not 0 < operator.index(steps) < 2**63):
-        raise ValueError(f"retain takes a positive number of steps, or None, but got {steps}")
-    return 0 if steps is None else operator.index(steps)
-
-
 def wait_limit(timeout_s: float | None) -> timedelta | None:
     if timeout_s is None or timeout_s == math.inf:
         return None

@@ -99,6 +99,10 @@ class Transaction:
         else:
             self._add_step(lambda draft: target._steps(None).publish(step, draft.edits), target)
 
+    def finish(self, target: Target) -> None:
+        """As `Group.finish`."""
+        self._add_step(lambda draft: draft.edits.finish(target._ref), target)
+
     def add_tickets(self, tickets: Iterable[bytes]) -> None:
         """Includes prepared parts. Their changes come before the transaction's own."""
         given = [] if isinstance(tickets, bytes | str) else [*tickets]

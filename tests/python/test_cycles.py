@@ -95,6 +95,7 @@ def test_an_ensemble_waits_for_its_slowest_member(store, name):
     for member, steps in ((fast, 4), (slow, 1)):
         for step in range(steps):
             member.publish(step)
+    ensemble.set_members("fast", "slow")
     assert ensemble.latest() == 0
     tree = xr.open_datatree(ensemble, published=True)
     assert [tree[member].sizes["time"] for member in ("fast", "slow")] == [4, 1]
@@ -177,28 +178,27 @@ def test_a_window_along_members_must_be_asked_for_by_name(store, name):
     group = store.create_group(name)
     array = group.create_array("v", (0, 3), "f4", dims=("member", "step"))
     array.append(np.ones((5, 3)))
-    for target in (group, array):
-        with pytest.raises(ValueError, match="'member'"):
+    for target, remedy in ((group, "steps="), (array, "'member'")):
+        with pytest.raises(ValueError, match=remedy):
             target.retain(2)
     assert array.dropped == []
     group.retain(2, dim="member")
     assert array.dropped == [range(3)]
 
 
-def test_inner_groups_are_dropped_by_their_own_dates(store, name):
+def test_members_are_dropped_by_their_own_dates(store, name):
     outer = empty_run(store, name)
     inner = empty_run(outer, "later", origin="2027-01-07")
+    outer.set_members("later")
     outer.append({key: cells for path in ("", "later/") for key, cells in (
         (path + "time", [0, 24, 48]), (path + "sst", np.ones((3, 2))))})  # fmt: skip
-    for by_index in (lambda: outer.drop(time=0), lambda: outer.retain(1)):
-        with pytest.raises(ValueError, match="dates of their own"):
-            by_index()
     outer.drop(time=slice(None, "2027-01-07"))
     assert (outer["sst"].dropped, inner["sst"].dropped) == ([range(2)], [range(1)])
 
 
 def test_an_ensembles_window_follows_its_slowest_member(store, name):
     fast, slow = (empty_run(store, f"{name}/m{number}") for number in range(2))
+    store[name].set_members("m*")
     store[name].retain(2)
     add(fast, *range(6))
     add(slow, 0)
@@ -220,6 +220,7 @@ def test_a_group_keeps_its_newest_cycles(store, name):
     cycles = store.create_group(name)
     for hour, child in enumerate(("static", "run8", "run9", "run10"), 7):
         add(empty_run(cycles, child), hour)
+    cycles.set_cycles("run%n", steps=1)
     cycles.retain_cycles(2)
     assert set(cycles) == {"static", "run9", "run10"}
     newest = empty_run(cycles, "run11")
@@ -228,20 +229,19 @@ def test_a_group_keeps_its_newest_cycles(store, name):
     add(empty_run(cycles, ".run12"), 12)
     assert set(cycles) == {"static", "run10", "run11"}
     cycles.rename(".run12", "run12")
-    add(empty_run(cycles, "run1"), 1)
-    assert set(cycles) == {"static", "run1", "run11", "run12"}
+    assert set(cycles) == {"static", "run11", "run12"}
     cycles.retain_cycles(None)
     add(empty_run(cycles, "run13"), 13)
-    assert len(set(cycles)) == 5
+    assert set(cycles) == {"static", "run11", "run12", "run13"}
 
 
 @pytest.mark.parametrize(
-    "children", [("31-01-2027", "01-02-2027"), ("gfs1", "ifs2"), ("mon", "tue"), ("1", "01")]
+    "children", [("31-01-2027", "01-02-2027"), ("gfs1", "ifs2"), ("mon", "tue"), ("2027", "2028")]
 )
-def test_cycles_whose_order_is_unclear_are_all_kept(store, name, children):
+def test_children_are_no_cycles_until_they_are_declared(store, name, children):
     for child in children:
         add(empty_run(store, f"{name}/{child}"), 0)
-    with pytest.raises(ValueError, match="cycles"):
+    with pytest.raises(ValueError, match="set_cycles"):
         store[name].retain_cycles(1)
     assert set(store[name]) == set(children)
 

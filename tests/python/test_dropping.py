@@ -33,7 +33,7 @@ def test_the_dimension_time_is_the_time(store, name, url):
 
 @pytest.mark.parametrize("dims", [("time_hourly", "time_daily"), ("t", "day"), ("Time", "obs")])
 def test_one_of_several_times_must_be_named(store, name, url, dims):
-    upwell.to_upwell(two_clocks(*dims), url, order=dims[0])
+    upwell.to_upwell(two_clocks(*dims), url)
     for steps in ("0:2", ":2027-01-02"):
         assert "name" in drop(store, name, "--time", steps).stderr
     with pytest.raises(ValueError, match="name"):
@@ -46,7 +46,7 @@ def test_a_climatology_is_not_taken_for_the_steps(store, name):
     run = store.create_group(name)
     run.create_array("seen", 4, "f4", dims="obs")[:] = 1
     run.create_array("normal", (12, 2), "f4", dims=("month", "x"))[:] = 1
-    assert "name the dimension" in drop(store, name, "--time", "0:2").stderr
+    assert "name that dimension" in drop(store, name, "--time", "0:2").stderr
 
 
 def preallocated(store, name, hours):

@@ -1,4 +1,4 @@
-"""A group inside a run may have steps of its own, whatever their number is at the moment."""
+"""An inner group with a coordinate is a run of its own. One without shares the run above it."""
 
 import numpy as np
 import pytest
@@ -14,19 +14,15 @@ DAYS = 30 * np.arange(MONTHS)
 
 def by_hand(run, steps=MONTHS, dated=True):
     normals = run.create_group("normals")
-    normals.create_array("sst", (steps, 4), "f4", dims=("time", "x"))[:] = CELLS[:steps]
     if dated:
         units = {"units": "days since 2000-01-01"}
         normals.create_array("time", steps, "i8", dims="time", attrs=units)[:] = DAYS[:steps]
+    normals.create_array("sst", (steps, 4), "f4", dims=("time", "x"))[:] = CELLS[:steps]
     return normals
 
 
 def dated(store, run):
     return by_hand(run)
-
-
-def undated(store, run):
-    return by_hand(run, dated=False)
 
 
 def from_xarray(store, run):
@@ -42,10 +38,10 @@ def assert_untouched(normals, latest):
     assert normals["sst"].retained_steps is None
 
 
-JOINS = [(make, steps) for make in (dated, from_xarray) for steps in (0, 2, MONTHS)]
+JOINS = [(make, steps) for make in (dated, from_xarray) for steps in (0, 1, 2, MONTHS)]
 
 
-@pytest.mark.parametrize(("make", "steps"), [*JOINS, (undated, 0), (undated, 2)])
+@pytest.mark.parametrize(("make", "steps"), JOINS)
 @pytest.mark.parametrize("grow", ["append", "resize"])
 def test_a_run_passes_the_length_of_an_inner_group(store, name, make, steps, grow):
     run = new_run(store, name, range(steps))
@@ -70,15 +66,38 @@ def test_a_run_passes_the_length_of_an_inner_group(store, name, make, steps, gro
     assert_untouched(normals, latest)
 
 
-@pytest.mark.parametrize("dated", [False, True])
-def test_a_window_spares_an_inner_group_that_was_empty(store, name, dated):
+@pytest.mark.parametrize("steps", [0, 2, MONTHS + 1])
+def test_an_inner_array_with_no_coordinate_and_another_length_is_refused(store, name, steps):
+    run = new_run(store, name, range(steps))
+    with pytest.raises(ValueError, match="time"):
+        by_hand(run, dated=False)
+    assert run.list() == ["sst", "time"]
+
+
+def test_a_nest_may_have_a_grid_of_its_own_without_a_coordinate(store, name):
     run = new_run(store, name, ())
-    normals = by_hand(run, 0, dated)
+    run.create_array("x", 4, "f4", dims="x")
+    nest = run.create_array("nest/sst", (0, 7), "f4", dims=("time", "x"))
+    run.append({"time": 0, "sst": CELLS[0], "nest/sst": np.ones(7)})
+    run.resize(x=5)
+    assert (nest.shape, nest.latest()) == ((1, 7), 0)
+
+
+def test_a_later_coordinate_takes_no_written_steps_from_a_run(store, name):
+    run = new_run(store, name, ())
+    nest = by_hand(run, 0, dated=False)
+    run.append({"time": 0, "sst": CELLS[0], "normals/sst": CELLS[0]})
+    with pytest.raises(ValueError, match="time"):
+        nest.create_array("time", 1, "i8", dims="time")
+    run.unpublish(0)
+    assert nest.latest() is None
+
+
+def test_a_window_spares_an_inner_group_that_was_empty(store, name):
+    run = new_run(store, name, ())
+    normals = by_hand(run, 0)
     run.retain(2)
-    if dated:
-        normals.append({"time": DAYS, "sst": CELLS})
-    else:
-        normals["sst"].append(CELLS)
+    normals.append({"time": DAYS, "sst": CELLS})
     for hour in range(MONTHS + 3):
         add(run, hour)
     assert run["sst"].dropped == [range(MONTHS + 1)]
@@ -102,31 +121,44 @@ def test_a_first_step_is_added_and_published_at_once_beside_an_empty_inner_group
     assert (run.latest(), normals.sizes["time"]) == (0, 0)
 
 
-@pytest.mark.parametrize("order", [1, -1], ids=["after", "before"])
-def test_a_nest_without_times_restarts_with_its_run_though_it_commits_apart(store, name, order):
+def test_a_nest_without_times_grows_only_with_its_run_and_restarts_with_it(store, name):
     run = new_run(store, name, ())
     nest = store.create_array(f"{name}/nest/sst", (0, 4), "f4", dims=("time", "x"))
+
+    def write(step, *arrays):
+        with store.transaction() as change:
+            for array in arrays:
+                change.resize(array, time=step + 1)
+                change.write(array, step, 6 * step)
+                change.publish(array, step)
+
     for step in range(3):
-        for arrays in [(run["time"], run["sst"]), (nest,)][::order]:
-            with store.transaction() as change:
-                for array in arrays:
-                    change.resize(array, time=step + 1)
-                    change.write(array, step, 6 * step)
-                    change.publish(array, step)
+        for apart in [(run["time"], run["sst"]), (nest,)]:
+            with pytest.raises(ValueError, match="time"):
+                write(step, *apart)
+        write(step, run["time"], run["sst"], nest)
     run.unpublish(2)
     run.resize(time={"time": [9]})
     assert nest.latest() == 1 and np.isnan(nest[2]).all()
 
 
-def test_an_inner_group_that_is_stored_with_its_runs_dates_restarts_with_it(store, name, url):
+@pytest.mark.parametrize("is_member", [False, True])
+def test_an_inner_group_with_its_runs_dates_restarts_with_it_only_as_a_member(
+    store, name, url, is_member
+):
     times = np.datetime64("2027-01-06", "s") + np.arange(MONTHS).astype("m8[h]")
     data = xr.Dataset({"sst": (("time", "x"), CELLS)}, {"time": times})
     upwell.to_upwell(data, url)
     upwell.to_upwell(data, store.url(f"{name}/diag"))
+    store[name].set_members(*["diag"] * is_member)
     store[name].unpublish(2)
     step = data.isel(time=[2]) + 100
-    upwell.to_upwell(xr.DataTree.from_dict({"/": step, "diag": step}), url, append_dim="time")
-    assert xr.open_datatree(url, published=True).diag.sst.values[:, 0].tolist() == [0, 4, 108]
+    tree = {"/": step, "diag": step} if is_member else {"/": step}
+    upwell.to_upwell(xr.DataTree.from_dict(tree), url, append_dim="time")
+    shown = {
+        at: own.sst.values[:, 0].tolist() for at, own in xr.open_groups(url, published=True).items()
+    }
+    assert shown == {"/": [0, 4, 108], "/diag": [0, 4, 108] if is_member else [0, 4, 8, 12]}
 
 
 def test_a_variable_is_late_in_a_tree_that_has_only_times_in_its_root(store, name):
@@ -156,21 +188,23 @@ def test_a_run_of_the_same_length_leaves_other_dates_alone(store, name, make):
         run.publish(step)
     run.unpublish(MONTHS - 1)
     assert run["sst"].dropped == [range(2)]
-    assert_untouched(normals, latest or 0)  # The first call still covered it.
+    assert_untouched(normals, latest)
 
 
 def test_an_inner_group_does_not_hold_up_an_ensemble(store, name):
     members = [new_run(store, f"{name}/m{number}", ()) for number in range(2)]
     by_hand(members[0])
+    store[name].set_members("m*")
     for hour in range(MONTHS + 1):
         for member in members:
             add(member, hour)
         store[name].wait(hour, timeout=0)
 
 
-def test_a_nest_that_is_appended_with_its_run_shares_its_steps(store, name):
+def test_a_nest_that_is_a_member_is_appended_with_its_run(store, name):
     run = new_run(store, name, ())
     nest = new_run(run, "nest", ())
+    run.set_members("nest")
     run.retain(2)
     for hour in range(4):
         cells = {"time": hour, "sst": np.full(4, hour)}
@@ -183,6 +217,7 @@ def test_a_nest_that_is_appended_with_its_run_shares_its_steps(store, name):
 def test_a_window_spares_a_neighbour_that_was_filled_before_the_members_began(store, name, members):
     runs = [new_run(store, f"{name}/{member}", ()) for member in members]
     normals = by_hand(store[name], 0)
+    store[name].set_members(*members)
     store[name].retain(2)
     normals.append({"time": DAYS[:3], "sst": CELLS[:3]})
     for hour in range(6):
@@ -190,46 +225,18 @@ def test_a_window_spares_a_neighbour_that_was_filled_before_the_members_began(st
             add(run, hour)
     normals.append({"time": DAYS[3:], "sst": CELLS[3:]})
     assert_untouched(normals, MONTHS - 1)
-    if len(runs) > 1:
-        assert [run["sst"].dropped for run in runs] == [[range(4)]] * 2
+    assert [run["sst"].dropped for run in runs] == [[range(4)]] * len(runs)
 
 
-@pytest.mark.parametrize("static", ["mask", "normals/sst"])
-@pytest.mark.parametrize("dated", [False, True])
-def test_what_is_static_does_not_begin_a_cycle(store, name, static, dated):
-    def store_static(day):
-        store.create_array(f"{name}/{day}/{static}", (1, 4), "f4", dims=("time", "x")).publish(0)
-
-    top = store.create_group(name)
-    top.retain_cycles(1)
-    if dated:
-        new_run(top, "2027-01-06")
-    else:
-        store_static("2027-01-06")
-        top.create_array("2027-01-06/ocean/sst", (0, 4), "f4", dims=("time", "x")).append(CELLS)
-    store_static("2027-01-07")
-    top.retain_cycles(1)
-    assert set(top) == {"2027-01-06", "2027-01-07"}
-
-
-@pytest.mark.parametrize("names", [("2027-01-05", "2027-01-06", "2027-01-07"), ("r1", "r2", "r3")])
-def test_a_cycle_that_has_only_a_climatology_is_neither_old_nor_new(store, name, names):
-    top = store.create_group(name)
-    for day, cycle in enumerate(names):
-        if day < 2:
-            new_run(top, cycle, [24 * day])
-        normals = by_hand(top.create_group(cycle) if day == 2 else top[cycle], 0)
-        normals.append({"time": DAYS, "sst": CELLS})
-    top.retain_cycles(1)
-    assert set(top) == set(names[1:])
-
-
-@pytest.mark.xfail(strict=True, reason="nothing tells it from a lagged member")
 def test_a_neighbour_with_other_dates_does_not_hold_up_an_ensemble(store, name):
     for number in range(2):
         new_run(store, f"{name}/m{number}", range(MONTHS + 1))
-    by_hand(store[name], 0).append({"time": DAYS, "sst": CELLS})
+    normals = by_hand(store[name], 0)
+    normals.append({"time": DAYS, "sst": CELLS})
+    store[name].set_members("m*")
     assert store[name].latest() == MONTHS
+    store[name].unpublish(1)
+    assert_untouched(normals, MONTHS - 1)
 
 
 def test_an_ensemble_waits_for_a_lagged_control_run_that_has_other_dates(store, name):
@@ -239,6 +246,7 @@ def test_an_ensemble_waits_for_a_lagged_control_run_that_has_other_dates(store, 
     control["time"].attrs["units"] = "hours since 2027-01-05 18:00"
     for hour in range(MONTHS):
         add(control, hour)
+    store[name].set_members("m*", "control")
     assert store[name].latest() == MONTHS - 1
 
 
@@ -250,6 +258,8 @@ def test_means_with_other_dates_that_are_written_with_their_run_are_published(
     means = run.create_group("means")
     means.create_array("time", MONTHS, "i8", dims="time", attrs=dict(run["time"].attrs))
     means.create_array("sst", CELLS.shape, "f4", dims=("time", "x"))
+    if publisher == "run":
+        run.set_members("means")
     targets = {"arrays": [run["sst"], means["sst"]], "groups": [run, means], "run": [run]}
     for step in range(MONTHS):
         with store.transaction() as change:
@@ -261,95 +271,29 @@ def test_means_with_other_dates_that_are_written_with_their_run_are_published(
     assert xr.open_dataset(means, published=True).sst[:, 0].values.tolist() == [0, 1, 2, 3]
 
 
-def test_a_grid_alone_does_not_replace_a_cycle_that_is_ordered_by_rows(store, name):
-    def add_fields(day):
-        times = np.datetime64(day, "s") + np.arange(MONTHS).astype("m8[h]")
-        fields = xr.Dataset({"sst": (("time", "x"), CELLS)}, {"time": times})
-        upwell.to_upwell(fields, store.url(f"{name}/{day}"), mode="a", order="x")
-
-    grid = xr.Dataset({"mask": ("x", np.ones(4))})
-    upwell.to_upwell(grid, store.url(f"{name}/2027-01-05"))
-    add_fields("2027-01-05")
-    store[name].retain_cycles(1)
-    upwell.to_upwell(grid, store.url(f"{name}/2027-01-06"))
-    assert set(store[name]) == {"2027-01-05", "2027-01-06"}
-    add_fields("2027-01-06")
-    assert set(store[name]) == {"2027-01-06"}
-
-
-@pytest.mark.parametrize(
-    "ahead",
-    [1, pytest.param(2, marks=pytest.mark.xfail(reason="it looks like a climatology"))],
-)
+@pytest.mark.parametrize("ahead", [1, 2])
 def test_a_restart_covers_an_undated_nest_that_has_run_ahead(store, name, ahead):
+    """It can run ahead only in steps that its run has made room for."""
     run = new_run(store, name, [])
     nest = by_hand(run, 0, dated=False)["sst"]
-    for step in range(ahead):
-        nest.append(CELLS[step])
-    for step in range(ahead):
-        add(run, step)
+    with pytest.raises(ValueError, match="time"):
+        nest.append(CELLS[0])
+    run.resize(time={"time": range(ahead)})
+    for array in (nest, run["sst"]):
+        for step in range(ahead):
+            array[step] = CELLS[step]
+            array.publish(step)
+    assert run.latest() == ahead - 1
     run.unpublish(0)
     assert nest.latest() is None
 
 
-@pytest.mark.parametrize("lead", [False, True])
-def test_coordinates_alone_do_not_replace_a_cycle(store, name, lead):
-    def forecast(day):
-        hours = np.arange(3).astype("m8[h]").astype("m8[s]")
-        coords = {"time": np.datetime64(day, "s") + hours}
-        coords |= {"forecast_period": ("time", hours)} if lead else {}
-        return xr.Dataset({"sst": (("time", "x"), np.ones((3, 4)))}, coords)
-
-    upwell.to_upwell(forecast("2027-01-05"), store.url(f"{name}/2027-01-05"))
-    store[name].retain_cycles(1)
-    upwell.to_upwell(forecast("2027-01-06").drop_vars("sst"), store.url(f"{name}/2027-01-06"))
-    assert set(store[name]) == {"2027-01-05", "2027-01-06"}
-
-
-def normals_of_a_cycle():
-    months = np.datetime64("2000-01-01", "s") + DAYS.astype("m8[D]")
-    return xr.Dataset({"sst": (("time", "x"), CELLS)}, {"time": months})
-
-
-@pytest.mark.parametrize("static", ["mask", "normals", "coordinates"])
-@pytest.mark.parametrize("old", ["regions", "restarted"])
-def test_what_is_static_does_not_replace_a_cycle_with_no_published_step(store, name, old, static):
-    def forecast(day):
-        times = np.datetime64(day, "s") + np.arange(2).astype("m8[h]")
-        return xr.Dataset({"sst": (("time", "x"), CELLS[:2])}, {"time": times})
-
-    def store_static(day):
-        if static == "normals":
-            upwell.to_upwell(normals_of_a_cycle(), store.url(f"{name}/{day}/normals"))
-        else:
-            grid = xr.Dataset({"mask" if static == "mask" else "x": ("x", np.arange(4))})
-            upwell.to_upwell(grid, store.url(f"{name}/{day}"), mode="a")
-
-    first, second = "2027-01-05", "2027-01-06"
-    url = store.url(f"{name}/{first}")
-    if old == "regions":
-        upwell.to_upwell(forecast(first).chunk(), url, compute=False)
-        upwell.to_upwell(forecast(first), url, region="auto")
-    else:
-        upwell.to_upwell(forecast(first), url)
-    store_static(first)
-    store[name].retain_cycles(1)
-    if old == "restarted":
-        store[name][first].unpublish(0)
-    store_static(second)
-    assert set(store[name]) == {first, second}
-    store[name].retain_cycles(1)
-    assert set(store[name]) == {first, second}
-    upwell.to_upwell(forecast(second), store.url(f"{name}/{second}"), mode="w")
-    store[name].retain_cycles(1)
-    assert set(store[name]) == {second}
-
-
-def test_means_that_are_renamed_within_their_run_stay_with_it(store, name):
+def test_a_member_that_is_renamed_to_another_members_name_stays_one(store, name):
     run = preallocated(store, name)
     means = run.create_group("means")
     means.create_array("time", MONTHS, "i8", dims="time", attrs=dict(run["time"].attrs))
     means.create_array("sst", CELLS.shape, "f4", dims=("time", "x"))
+    run.set_members("means", "averages")
     for step in range(MONTHS):
         if step == 2:
             store.rename(f"{name}/means", f"{name}/averages")
@@ -363,46 +307,6 @@ def test_means_that_are_renamed_within_their_run_stay_with_it(store, name):
     assert means.latest() == 0
 
 
-@pytest.mark.parametrize("published", [False, True])
-@pytest.mark.parametrize("has_normals", [False, True])
-@pytest.mark.parametrize("dim", ["step", "time"])
-def test_a_climatology_does_not_replace_a_cycle_without_dates(
-    store, name, dim, has_normals, published
-):
-    forecast = xr.Dataset({"sst": ((dim, "y", "x"), np.ones((2, 3, 4)))})
-    first, second = "2027-01-05", "2027-01-06"
-    upwell.to_upwell(forecast.chunk(), store.url(f"{name}/{first}"), compute=published)
-    if has_normals:
-        upwell.to_upwell(normals_of_a_cycle(), store.url(f"{name}/{first}/normals"))
-    store[name].retain_cycles(1)
-    upwell.to_upwell(normals_of_a_cycle(), store.url(f"{name}/{second}/normals"))
-    assert set(store[name]) == {first, second}
-    store[name].retain_cycles(1)
-    assert set(store[name]) == {first, second}
-    store.create_array(f"{name}/{second}/sst", (0, 3, 4), "f8", dims=(dim, "y", "x"))
-    store[name].retain_cycles(1)
-    assert set(store[name]) == {first, second}
-    store[name][second]["sst"].append(np.ones((3, 4)))
-    store[name].retain_cycles(1)
-    assert set(store[name]) == {second}
-
-
-@pytest.mark.parametrize("published", [False, True])
-@pytest.mark.parametrize("levels", [False, True])
-def test_a_large_climatology_does_not_replace_a_cycle_along_step(store, name, levels, published):
-    forecast, normals = xr.Dataset({"sst": (("step", "x"), CELLS)}), normals_of_a_cycle()
-    normals = normals.expand_dims("depth", axis=1) if levels else normals
-    upwell.to_upwell(forecast, store.url(f"{name}/2027-01-05/run"))
-    upwell.to_upwell(normals, store.url(f"{name}/2027-01-05/normals"))
-    if not published:
-        store[f"{name}/2027-01-05/run"].unpublish(0)
-    store[name].retain_cycles(1)
-    upwell.to_upwell(normals, store.url(f"{name}/2027-01-06/normals"))
-    assert "2027-01-05" in store[name]
-    upwell.to_upwell(forecast, store.url(f"{name}/2027-01-06/run"))
-    assert list(store[name]) == ["2027-01-06"]
-
-
 def test_a_climatology_that_is_renamed_before_its_run_begins_keeps_its_steps(store, name):
     run = preallocated(store, name)
     normals = by_hand(run)
@@ -411,3 +315,34 @@ def test_a_climatology_that_is_renamed_before_its_run_begins_keeps_its_steps(sto
     store.rename(f"{name}/normals", f"{name}/climate")
     run.unpublish(1)
     assert_untouched(normals, MONTHS - 1)
+
+
+def test_a_restart_of_an_ensemble_leaves_the_forcing_beside_it(store, name):
+    forcing = new_run(store, f"{name}/forcing", range(8))
+    members = [new_run(store, f"{name}/m{number}", range(6)) for number in range(2)]
+    store[name].set_members("m*")
+    store[name].unpublish(4)
+    for member in members:
+        add(member, 4, 5, 6, 7)
+    store[name].wait(7, timeout=0)
+    assert forcing.latest() == 7
+
+
+@pytest.mark.parametrize("how", ["append", "resize"])
+def test_values_for_an_inner_run_that_is_no_member_are_refused(store, name, how):
+    run = new_run(store, name, ())
+    nest = new_run(run, "nest", ())
+    values = {"time": 0, "sst": CELLS[0], "nest/time": 0, "nest/sst": CELLS[0]}
+    with pytest.raises(upwell.InvalidArgument, match="set_members"):
+        run.append(values) if how == "append" else run.resize(time=values)
+    assert (run.sizes["time"], nest.sizes["time"]) == (0, 0)
+
+
+def test_a_group_that_is_added_with_its_own_times_takes_no_restart_from_the_run(store, name, url):
+    times = np.datetime64("2027-01-06", "s") + np.arange(MONTHS).astype("m8[h]")
+    data = xr.Dataset({"sst": (("time", "x"), CELLS)}, {"time": times})
+    upwell.to_upwell(data, url)
+    store[name].unpublish(2)
+    tree = xr.DataTree.from_dict({"own": data, "shared": data.drop_vars("time")})
+    upwell.to_upwell(tree, url, mode="a")
+    assert [store[f"{name}/{group}/sst"].latest() for group in ("own", "shared")] == [3, 1]

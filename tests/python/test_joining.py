@@ -46,16 +46,6 @@ def test_a_diagnostic_is_late_beside_bounds_that_came_first(store, name):
     assert run.latest() == 0
 
 
-def test_the_restore_of_an_earlier_release_makes_no_variable_late(store, name):
-    copy = store.create_group("restoring-0badcafe/copy")
-    for variable in "uv":
-        copy.create_array(variable, (2, 4), "f4", dims=("time", "x")).publish(0)
-    store.rename("restoring-0badcafe/copy", name)
-    store.delete("restoring-0badcafe")
-    store[name]["u"].publish(1)
-    assert store[name].latest() == 0
-
-
 def test_a_strided_write_counts_only_for_its_own_steps(store, name):
     run = new_run(store, name)
     kelvin = add_diagnostic(run)
@@ -83,28 +73,28 @@ def append_at_once(store, name, hours):
 
 
 @pytest.mark.parametrize("join", [store_at_once, append_at_once, new_run])
-@pytest.mark.parametrize(
-    ("hours", "is_member"), [(HOURS, True), (HOURS - 2400, False), (HOURS // 6, False)]
-)
-def test_a_window_covers_only_groups_that_join_with_its_dates(store, name, join, hours, is_member):
-    member = new_run(store, f"{name}/m0", HOURS)
+@pytest.mark.parametrize("hours", [HOURS, HOURS - 2400, HOURS // 6])
+@pytest.mark.parametrize("is_member", [False, True])
+def test_a_window_covers_only_members_whatever_their_dates(store, name, join, hours, is_member):
+    member, other = new_run(store, f"{name}/m0", HOURS), "m1" if is_member else "other"
+    store[name].set_members("m*")
     store[name].retain(steps=3)
-    join(store, f"{name}/other", hours.tolist())
+    join(store, f"{name}/{other}", hours.tolist())
     add(member, 60)
-    assert store[f"{name}/other/sst"].dropped == [range(7)] * is_member
+    assert store[f"{name}/{other}/sst"].dropped == [range(7)] * is_member
     assert member["sst"].dropped == [range(7 if is_member else 8)]
 
 
 def test_a_cycle_that_restarts_later_does_not_push_a_newer_one_out(store, name):
     old = new_run(store, f"{name}/2027-01-06", (0, 6))
     new_run(store, f"{name}/2027-01-07", (24, 30))
+    store[name].set_cycles("%Y-%m-%d", steps=1)
     store[name].retain_cycles(2)
     old.unpublish(0)
     add(old, 36)
+    assert list(store[name]) == ["2027-01-06", "2027-01-07"]
     new_run(store, f"{name}/2027-01-08", (48,))
-    assert list(store[name]) == ["2027-01-06", "2027-01-07", "2027-01-08"]
-    new_run(store, f"{name}/2027-01-09", (72,))
-    assert list(store[name]) == ["2027-01-08", "2027-01-09"]
+    assert list(store[name]) == ["2027-01-07", "2027-01-08"]
 
 
 def as_a_tree(store, name, hours):
@@ -146,17 +136,37 @@ def without_an_index(store, name, hours):
     upwell.to_upwell(data, store.url(name))
 
 
-@pytest.mark.parametrize(
-    "join", [as_a_tree, into_a_group, times_first, by_ticket, newest_first, without_an_index]
-)
+def dates_last(store, name, hours):
+    group = store.create_group(name)
+    time = group.create_array("time", len(hours), "i8", dims="time")
+    group.create_array("sst", (len(hours), 4), "f4", dims=("time", "x"))[:] = 1
+    for step in range(len(hours)):
+        group.publish(step)
+    time[:] = hours
+
+
+def during_a_restart(store, name, hours):
+    top = store[name.rpartition("/")[0]]
+    top.unpublish(2)
+    store_at_once(store, name, hours)
+    for member in ("m0", "m1"):
+        add(top[member], 12, 18)
+
+
+JOINS = [as_a_tree, into_a_group, times_first, by_ticket, newest_first, without_an_index]
+
+
+@pytest.mark.parametrize("join", [*JOINS, dates_last, during_a_restart])
 @pytest.mark.parametrize("interval", [6, 720])
-def test_a_window_goes_by_the_dates_however_a_group_joins(store, name, join, interval):
+@pytest.mark.parametrize("other", ["m2", "normals"])
+def test_a_window_goes_by_the_name_however_a_group_joins(store, name, join, interval, other):
     members = [new_run(store, f"{name}/m{number}") for number in range(2)]
+    store[name].set_members("m*")
     store[name].retain(2)
-    join(store, f"{name}/other", [interval * step for step in range(6)])
+    join(store, f"{name}/{other}", [interval * step for step in range(6)])
     for member in members:
         add(member, 24)
-    assert store[f"{name}/other/sst"].dropped == ([range(3)] if interval == 6 else [])
+    assert store[f"{name}/{other}/sst"].dropped == ([range(3)] if other == "m2" else [])
     assert members[0]["sst"].dropped == [range(3)]
 
 
@@ -177,7 +187,7 @@ def test_steps_that_are_added_to_a_grid_are_the_groups_steps(store, name, url, g
     fields = xr.Dataset({"sst": (("step", "y", "x"), np.ones((2, 9, 4)))}, {"step": leads})
     if grid_first:
         upwell.to_upwell(grid, url)
-    upwell.to_upwell(fields if grid_first else fields.merge(grid), url, mode="a")
+    upwell.to_upwell(fields if grid_first else fields.merge(grid), url, mode="a", order="step")
     run = store[name]
     latest = run.latest()
     run.unpublish(1)

@@ -114,6 +114,7 @@ def new_run(store, name, steps, day="2027-01-06"):
 
 def test_a_restore_drops_no_step(store, name, backup):
     fast, slow = new_run(store, f"{name}/all/fast", 10), new_run(store, f"{name}/all/slow", 3)
+    store[f"{name}/all"].set_members("*")
     store[f"{name}/all"].retain(steps=3)
     restore = backup()
     append(slow, *range(3, 10))
@@ -129,9 +130,10 @@ def test_a_restore_drops_no_step(store, name, backup):
 
 def test_a_restore_deletes_no_cycle_and_its_own_stays(store, name, backup):
     cycles = store.create_group(f"{name}/cycles")
+    cycles.set_cycles("%Y-%m-%d", steps=1)
     cycles.retain_cycles(2)
-    for day in ("2027-01-05", "2027-01-06", "2027-01-01"):
-        new_run(cycles, day, 1, day)
+    for day, steps in (("2027-01-05", 1), ("2027-01-06", 1), ("2027-01-01", 0)):
+        new_run(cycles, day, steps, day)
     held, restore = sorted(cycles), backup()
     assert not restore(cycles.name, f"{name}/copy")
     assert sorted(store[f"{name}/copy"]) == held
@@ -161,6 +163,7 @@ def test_each_step_comes_back_in_its_state(store, name, backup):
 
 def test_a_variable_that_is_restored_into_an_expired_cycle_stays(store, name, backup):
     cycles = store.create_group(name)
+    cycles.set_cycles("%Y-%m-%d", steps=1)
     cycles.retain_cycles(1)
     new_run(cycles, "2027-01-05", 1, "2027-01-05")
     restore = backup()

@@ -367,3 +367,16 @@ def test_a_dropped_first_cell_of_text_is_refused_like_any_other(store, name):
     with pytest.raises(upwell.Dropped):
         flag[0].load()
     assert xr.open_dataset(store.url(name), chunks={}).flag.chunks == ((2,),)
+
+
+def test_a_snapshot_keeps_a_late_variables_withdrawn_step_after_a_later_write(run, tmp_path):
+    kelvin = add_diagnostic(run)
+    run.unpublish(3)
+    run["sst"][3] = 18
+    run.publish(3)
+    with run.snapshot() as issued:
+        kelvin[3] = 1
+        upwell.export_files(issued, tmp_path / "issued.nc")
+        for data in (opened(issued), xr.load_dataset(tmp_path / "issued.nc")):
+            np.testing.assert_array_equal(data.kelvin[:, 0], [273, 279, 285, NAN])
+    assert opened(run).kelvin[3, 0] == 1

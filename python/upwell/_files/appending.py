@@ -15,7 +15,7 @@ from upwell import _attributes, _native
 from upwell._agreement import Difference, Offer, Surroundings, compare
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, spool
-from upwell._catalog import Contents, join
+from upwell._catalog import HOLDS_KEY, Contents, join, parent_of
 from upwell._commit import Draft, check_write_size, commit
 from upwell._files import narrowing, netcdf_source, overwrites, series
 from upwell._files.labels import grid_variables
@@ -23,7 +23,8 @@ from upwell._files.packing import FACTORS
 from upwell._files.recoding import Share, coding, counted_with, encoded_as
 from upwell._files.source import Cells, Part, Source
 from upwell._fills import cf_attrs
-from upwell._growing import append_to_all
+from upwell._growing import append_to_all, declare_steps, runs_holding
+from upwell._runs import runs_along
 from upwell._schema import GroupSchema, Schema, Variable, array_specs
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
@@ -92,7 +93,7 @@ def _copy_layouts(old: _native.ArrayInfo, copy: Array) -> None:
 
 
 def _copy_steps(old: _native.ArrayInfo, copy: Array, draft: Draft) -> None:
-    """Gives `copy` the state of each step of `old`, and its retention."""
+    """Gives `copy` the state of each step of `old`. The cluster passes its window on."""
     new, edits = copy._native.info(), draft.edits
     length = new.spec.shape[new.order_dim]
     if not dims_of(old.spec) or old.spec.order != new.spec.order:  # Its step gains a dimension.
@@ -106,7 +107,6 @@ def _copy_steps(old: _native.ArrayInfo, copy: Array, draft: Draft) -> None:
         edits.take(new.id, run.stop, length, False)
     for run in old.published:
         edits.publish(new.id, run.start, run.stop - run.start)
-    edits.retain(new.id, old.retained_steps or 0)
     for run in old.rewritten:  # Only a write marks them.
         box = [slice(0, 1)] * len(new.spec.shape)
         box[new.order_dim] = slice(run.start, run.stop)
@@ -119,19 +119,25 @@ def _cut(source: Source, paths: Collection[str]) -> Source:
     return replace(source, schema=replace(source.schema, variables=variables), cells=cells)
 
 
-def _standing(stored: Source, contents: Contents, dim: str) -> Source:
+def _standing_length(run: _native.GroupSteps, labels: Collection[int]) -> int:
     """Without the steps at the end that all variables have withdrawn, which an append may take."""
-    infos, labels = infos_by_path(contents).values(), _native.labels_of(contents.listing(), dim)
-    ordered = [info for info in infos if info.spec.order == dim]
-    ends = []
-    for info in [i for i in ordered if not i.late and i.id not in labels] or ordered:
-        length = info.spec.shape[info.order_dim]
-        ends.append(next((run.start for run in info.withdrawn if run.stop == length), length))
+    ordered = [info for info in run.arrays if info.spec.order == run.dim]
+    return max(
+        next((steps.start for steps in info.withdrawn if steps.stop == run.length), run.length)
+        for info in [i for i in ordered if not i.late and i.id not in labels] or ordered
+    )
+
+
+def _standing(stored: Source, contents: Contents, dim: str) -> Source:
+    """Each variable, cut to the `_standing_length` of its run."""
+    labels, runs = _native.labels_of(contents.listing(), dim), runs_along(contents, dim)
+    ends = {at: _standing_length(run, labels) for at, run in runs.items() if run.withdrawn}
     variables = dict(stored.schema.variables)
-    for path, own in variables.items() if any(info.withdrawn for info in ordered) else ():
-        sizes = zip(own.dims, own.shape, strict=True)
-        shape = tuple(min(n, max(ends)) if name == dim else n for name, n in sizes)
-        variables[path] = replace(own, shape=shape)
+    for path, own in variables.items():
+        if (end := ends.get(parent_of(path))) is not None:
+            sizes = zip(own.dims, own.shape, strict=True)
+            shape = tuple(min(n, end) if name == dim else n for name, n in sizes)
+            variables[path] = replace(own, shape=shape)
     return replace(stored, schema=replace(stored.schema, variables=variables))
 
 
@@ -265,7 +271,7 @@ class Append:
                 draft.edits.set_attributes(0, self.name, overwrites.ATTACHED_NOTE, [])
 
         with staging.attempt(resumable=False):
-            staging.create({path: {} for path in groups}, specs)
+            staging.create({path: {HOLDS_KEY + dim: "true"} for path in groups}, specs)
             for path, array in (arrays := staging.arrays(specs)).items():
                 _copy_cells(self.pool, self.window, self._recoded[path], array)
             latest = infos_by_path(self._check_unchanged())  # A new layout ends no watch.
@@ -317,6 +323,7 @@ class Append:
     def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         steps: dict[str, NDArray[Any]] = {}
         kept: set[str] = set()
+        named = dim or files[0].schema.only_unlimited()
         for given in series.families(files):
             paths = given[0].cells.keys() & self._stored.cells.keys()
             family = given if paths == given[0].cells.keys() else [_cut(f, paths) for f in given]
@@ -333,9 +340,16 @@ class Append:
                     kept |= {path} if known.tobytes() != cells.tobytes() else set()
                 if path in kept and path in steps:
                     raise ValueError(f"files of different variables differ in {path!r}")
-        growing = {path for path, v in self._stored.schema.variables.items() if dim in v.dims}
-        late = {path for path, info in self._infos.items() if info.late}
-        if lacking := growing - steps.keys() - late:
+        runs = runs_along(self._around.contents, str(dim))
+        held = {
+            runs[group].name
+            for file in files
+            for group in {*map(parent_of, file.cells)} & runs.keys()
+        }
+        growing = {
+            i.id for run in runs.values() if run.name in held for i in run.arrays if not i.late
+        }
+        if lacking := {p for p, info in self._infos.items() if info.id in growing} - steps.keys():
             raise ValueError(f"the files lack {sorted(lacking)}, which {self._stored.file} has")
         check_write_size(sum(cells.nbytes for cells in steps.values()), "append fewer files")
         self.check_files()
@@ -352,7 +366,10 @@ class Append:
         def grow(draft: Draft) -> None:
             now = self._check_unchanged()
             values = {path or next(iter(now.arrays)): cells for path, cells in steps.items()}
-            append_to_all(self.session, draft, now, str(dim), values, may_repeat)
+            runs = runs_holding(now, str(dim), values)
+            append_to_all(self.session, draft, now, runs, values, may_repeat)
+            if named == dim:
+                declare_steps(draft, now, str(dim), values)
 
         self._commit(steps, grow)
 

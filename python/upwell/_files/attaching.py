@@ -90,8 +90,8 @@ def _create(
     staging: Staging,
     pool: Executor,
     source: Source,
-    order: str | None,
     dim: str | None,
+    append: bool,
 ) -> None:
     schema, labels = source.schema, label_variables(source.schema)
     time_dims = schema.time_dims()
@@ -106,11 +106,13 @@ def _create(
         if 0 in variable.shape and (stored := source.cells[path].parts[0].stored) and stored.chunks
     }
     variables = schema.variables | empty | attached
-    specs = array_specs(replaced(schema, variables=variables), None, order)
+    specs = array_specs(
+        replaced(schema, variables=variables), None, dim if schema.has(dim) else None
+    )
     for path in attached:
         specs[path].attached = True
-    groups = {at: own | overwrites.ATTACHED_NOTE for at, own in group_attributes(schema).items()}
-    staging.create(groups, specs)
+    groups = group_attributes(schema, dim if append else None, dim)
+    staging.create({at: own | overwrites.ATTACHED_NOTE for at, own in groups.items()}, specs)
 
     def fill(path: str, array: Array) -> None:
         variable, cells, spec = schema.variables[path], source.cells[path], specs[path]
@@ -210,13 +212,13 @@ def attach_files(
         else:
             if not finished:
                 in_place.check_ended(session, scanned)
-            source, order = scanned[0], None
+            source = scanned[0]
             if len(scanned) > 1:
                 from upwell._files import series  # One Zarr store needs none of its libraries.
 
-                source, order = series.combine(pool, scanned, dim, sort=not keep_order), dim
+                source = series.combine(pool, scanned, dim, sort=not keep_order)
             with staging.attempt(resumable=False):
-                _create(session, staging, pool, source, order, dim)
+                _create(session, staging, pool, source, dim, append)
                 check()
                 watch = functools.partial(overwrites.watch, session, staging.hidden_name)
                 staging.finish(first=check_replaceable, last=watch)

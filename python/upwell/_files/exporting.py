@@ -17,8 +17,8 @@ from upwell._files.outgoing import Outgoing
 from upwell._files.progress import progress_bar
 from upwell._group import Group
 from upwell._interrupts import threads
+from upwell._runs import withdrawn_steps
 from upwell._session import Session
-from upwell._withdrawn import withdrawn_steps
 from upwell.errors import DataLoss, LimitExceeded, NotFound, PermissionDenied
 
 DEFAULT_WORKERS = 8

@@ -127,11 +127,12 @@ def import_files(
                 steps.run(scanned, dim, not keep_order)
             return cluster[name]
         source = series.combine(pool, scanned, dim, sort=not keep_order)
-        specs = array_specs(source.schema, chunks, dim if len(files) > 1 else None)
+        specs = array_specs(source.schema, chunks, dim if source.schema.has(dim) else None)
+        groups = group_attributes(source.schema, dim if append else None, dim)
         sizes = (math.prod(v.shape) * v.dtype.itemsize for v in source.schema.variables.values())
         with staging.attempt(resumable=True), progress_bar(name, sum(sizes), progress) as bar:
             if (saved := staging.resume(fingerprint)) is None:
-                staging.create(group_attributes(source.schema), specs)
+                staging.create(groups, specs)
             done, done_bytes = saved or (0, 0)
             bar.update(done_bytes)
             arrays = staging.arrays(specs)

@@ -16,9 +16,9 @@ from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown
 from upwell._catalog import Contents
 from upwell._fills import MARKER_KEYS, cf_attrs, has_time_units, markers
+from upwell._runs import Withdrawn
 from upwell._spec import shape_of
 from upwell._steps import blank, stale_steps, steps_in
-from upwell._withdrawn import Withdrawn
 from upwell.errors import Dropped
 
 Indices = Sequence[int]  # They rise.
@@ -127,8 +127,8 @@ class Outgoing(Described):
 
 
 def unlimited_dims(group: Contents) -> list[str]:
-    """Those that were so in the group's file, and a time that can grow or has. NCO joins and
-    averages files only along these."""
+    """Those that were so in the group's file, and that of its steps. If it has declared none, a
+    time that can grow or has. NCO joins and averages files only along these."""
     declared, sizes = _attributes.note(group.attributes, "dimensions", []), group.sizes()
     fixed = {dim for dim, length, _ in declared if sizes.get(dim) == length}
     specs = {name: info.spec for name, info in group.arrays.items() if not info.spec.scalar}
@@ -136,7 +136,9 @@ def unlimited_dims(group: Contents) -> list[str]:
     times |= {n for n, s in specs.items() if has_time_units(cf_attrs(s)) or "datetime" in s.dtype}
     later = {dim for spec in specs.values() for dim in spec.dims[1:]}
     growing = {spec.order for spec in specs.values()} & times - fixed - later
-    return [dim for dim, _, unlimited in declared if unlimited] + sorted(growing)
+    if (steps := _native.declarations_in(group.attributes).steps) in sizes:
+        growing = {steps}
+    return list(dict.fromkeys([*(dim for dim, _, is_so in declared if is_so), *sorted(growing)]))
 
 
 def digest_of(cells: NDArray[Any]) -> str:

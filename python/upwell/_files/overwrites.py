@@ -12,11 +12,19 @@ from upwell.errors import ShapeChanged
 
 # On the groups of a dataset that was attached, since its arrays may have no source, or lose it.
 ATTACHED_NOTE = _attributes.encode({}, {"attached": True})
+# A group gets these from its place or its files, so they are no edits.
+_IMPLIED = (_native.STEPS_KEY, _native.HOLDS_KEY, _native.CYCLE_MEMBERS_KEY, _native.FINISHED_KEY)
 
 
 def watch_key(name: str, listing: _native.Listing) -> int:
     """Groups have no watches, so their attributes go into the arrays'."""
-    groups = sorted((at.removeprefix(name), sorted(a.items())) for at, a in listing.groups.items())
+    groups = sorted(
+        (
+            at.removeprefix(name),
+            sorted(item for item in own.items() if not item[0].startswith(_IMPLIED)),
+        )
+        for at, own in listing.groups.items()
+    )
     return int.from_bytes(hashlib.sha256(repr(groups).encode()).digest()[:8], "little") | 1
 
 

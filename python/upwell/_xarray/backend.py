@@ -23,6 +23,7 @@ from upwell._catalog import Contents, join
 from upwell._cluster import URL_SCHEME, locate
 from upwell._fills import cf_attrs, has_time_units, with_bounds
 from upwell._group import Group
+from upwell._runs import published_runs
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._xarray import accessor, foresight, hooks
@@ -99,36 +100,16 @@ def _dims(name: str, spec: _native.ArraySpec, sizes: dict[str, int]) -> list[str
     ]
 
 
+def _selection(run: _native.GroupSteps) -> Any:
+    spans = [slice(steps.start, steps.stop) for steps in run.readable] or [slice(0, 0)]
+    return spans[0] if len(spans) == 1 else np.r_[tuple(spans)]
+
+
 def _published(root: Contents) -> dict[str, dict[str, Any]]:
-    """For each group that has steps, selects those that are published and not dropped. Groups that
-    share their steps with one above them get the same, or they would not open as a tree."""
-    selections: dict[str, dict[str, Any]] = {path: {} for path, _ in root.walk()}
-    for dim in _step_dims(root):
-        for path, group in root.walk():
-            if dim in selections[path] or dim not in group.sizes():
-                continue
-            try:
-                runs = _native.GroupSteps.of(group.listing(), dim).readable
-            except NotFound:  # It orders none of this group's arrays.
-                continue
-            spans = [slice(run.start, run.stop) for run in runs] or [slice(0, 0)]
-            kept = spans[0] if len(spans) == 1 else np.r_[tuple(spans)]
-            for inner in group.groups_sharing(dim, path):
-                selections[inner][dim] = kept
-    return selections
-
-
-def _step_dims(root: Contents) -> set[str]:
-    """The group's own, and any other along which steps are withdrawn."""
-    try:
-        dims = {_native.GroupSteps.of(root.listing(), "").dim}
-    except NotFound:
-        return set()
-    return dims | {
-        info.spec.order
-        for _, group in root.walk()
-        for info in group.arrays.values()
-        if info.withdrawn
+    """For each group, selects the steps that are published and not dropped."""
+    return {
+        path: {dim: _selection(run) for dim, run in runs.items()}
+        for path, runs in published_runs(root).items()
     }
 
 

@@ -10,17 +10,16 @@ import dask.array as da
 import xarray as xr
 
 from upwell import _attributes, _native
-from upwell._catalog import Contents, exists, join
+from upwell._catalog import Contents, exists, join, parent_of
 from upwell._commit import Draft, commit
+from upwell._runs import runs_along
 from upwell._schema import GroupSchema, Schema, array_specs, group_attributes
 from upwell._session import Session
 from upwell._staging import Staging
-from upwell._withdrawn import withdrawn_steps
 from upwell._xarray.coding import CODING_KEYS
 from upwell._xarray.comparing import Update
 from upwell._xarray.copying import write_through_copy
 from upwell._xarray.encoding import Encoded, encode_new
-from upwell._xarray.ordering import steps_dim
 from upwell._xarray.parts import Write
 from upwell._xarray.storing import Label, may_read, write_hidden
 from upwell._xarray.updating import agreed_labels, check_size, staged, write_later
@@ -126,9 +125,9 @@ def create(
     """Returns None, or without `compute` a `Delayed`."""
     staging = Staging(session, name, replace=replace, remedy="pass mode='w' to replace it")
     schema, encoded = _encode(tree, layout, compute)
-    specs = array_specs(schema, layout.chunks, layout.order)
+    specs = array_specs(schema, layout.chunks, layout.order or layout.append_dim)
     with staging.attempt(resumable=False):
-        staging.create(group_attributes(schema), specs)
+        staging.create(group_attributes(schema, layout.append_dim, layout.order), specs)
         later, labels, publish = _write(session, staging, tree, encoded, compute)
         lazy = [cells for *_, cells in later]
         if replace and may_read(lazy, session.name_of(name)) and exists(session, name):
@@ -151,20 +150,46 @@ def _merged_attributes(
     return _attributes.encode(attrs, {"attributes": list(old | attrs), "arrays": names})
 
 
+def _gained_declarations(group: Contents, given: Mapping[str, str]) -> dict[str, str]:
+    """New variables name the steps only of a group that has none. Two orders cancel out."""
+    if order := given.get(_native.ORDER_KEY):
+        agrees = group.attributes.get(_native.ORDER_KEY, order) == order
+        return {_native.ORDER_KEY: order if agrees else ""}
+    steps = given.get(_native.STEPS_KEY)
+    return {_native.STEPS_KEY: steps} if steps and group.is_undeclared() else {}
+
+
+def _run_to_join(
+    now: Contents,
+    runs: Mapping[str, _native.GroupSteps],
+    added: Collection[str],
+    path: str,
+    dim: str,
+) -> _native.GroupSteps | None:
+    """The stored run of a new array, among the `runs` along `dim`."""
+    groups, group = dict(now.walk()), parent_of(path)
+    if group in runs:
+        return runs[group]
+    while group and join(group, dim) not in added:
+        group = parent_of(group)
+        if group in runs and (dim in groups[group].arrays or dim in groups[group].own_dims()):
+            return runs[group]
+    return None
+
+
 def _join_steps(
     draft: Draft, now: Contents, infos: Mapping[str, _native.ArrayInfo], publish: bool
 ) -> None:
     """New variables catch up with a model that has gone on meanwhile. They publish only the steps
-    that they were given, and withdraw those that their group has."""
-    groups, withdrawn = dict(now.walk()), withdrawn_steps(now)
+    that they were given, and withdraw those that their run has."""
+    runs = {dim: runs_along(now, dim) for dim in {info.spec.order for info in infos.values()}}
     for path, info in infos.items():
-        while path not in groups:
-            path = path.rpartition("/")[0]
         dim, given = info.spec.order, info.spec.shape[info.order_dim]
-        if not info.spec.scalar and groups[path].sizes().get(dim, given) > given:
-            draft.resize(info, {dim: groups[path].sizes()[dim]})
+        joined = None if info.spec.scalar else _run_to_join(now, runs[dim], infos, path, dim)
+        if joined and joined.has_steps and joined.length > given:
+            draft.resize(info, {dim: joined.length})
         start = 0
-        for run in [*withdrawn[path].get(dim, []), None]:
+        for run in [*(joined.withdrawn if joined else []), None]:
             if publish and start < given:
                 draft.edits.publish(info.id, start, given - start)
             if run:
@@ -197,9 +222,12 @@ def add(
     dims = {dim for variable in schema.variables.values() for dim in variable.dims}
     idle = {dim for group in stored.values() for dim in group.sizes()} - dims
     chunks = {dim: length for dim, length in (layout.chunks or {}).items() if dim not in idle}
-    order = layout.order or steps_dim(contents, schema)
-    specs = array_specs(schema, chunks, None if order in idle else order)
-    groups = group_attributes(schema)
+    order, steps = None if layout.order in idle else layout.order, dict[str, str | None]()
+    for path in tree:
+        own = stored[path].steps_dim() if path in stored else None
+        steps[path] = own or steps.get(parent_of(path))
+    specs = array_specs(schema, chunks, order, steps)
+    groups = group_attributes(schema, order=order)
     staging = Staging(session, contents.ref, replace=True, remedy="")
     with staging.attempt(resumable=False):
         staging.create({path: {} for path in groups}, specs)
@@ -218,6 +246,7 @@ def add(
             for path, dataset in tree.items():
                 if path in now:
                     attrs = _merged_attributes(now[path].attributes, schema.groups[path], dataset)
+                    attrs |= _gained_declarations(now[path], groups[path])
                     draft.edits.set_attributes(0, now[path].ref, attrs, [])
                 else:
                     draft.edits.create_group(join(contents.ref, path), groups[path])

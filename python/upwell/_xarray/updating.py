@@ -11,9 +11,9 @@ from dask.delayed import delayed
 
 from upwell import _attributes
 from upwell._array import open_arrays
-from upwell._catalog import Contents, join
+from upwell._catalog import Contents
 from upwell._commit import Draft, Promised, check_write_size, commit
-from upwell._growing import append_to_all
+from upwell._growing import append_to_all, declare_steps, runs_holding
 from upwell._xarray.comparing import Plan, Update
 from upwell._xarray.once import Once
 from upwell._xarray.parts import delayed_tickets, is_lazy, tickets_for
@@ -52,11 +52,11 @@ def append(update: Update, repeat_labels: bool) -> range:
     # Labels are checked here, against the stored ones.
     lazy = {name: c for name, c in cells.items() if is_lazy(c) and name.rpartition("/")[2] != dim}
     (cells,) = da.compute({name: c for name, c in cells.items() if name not in lazy})
-    ids = {join(path, n): i.id for path, group in contents.walk() for n, i in group.arrays.items()}
+    ids = {path: info.id for path, info in contents.by_path().items()}
 
     def build(draft: Draft) -> range:
         now = Contents.fetch(session, contents.ref)
-        infos = {join(path, n): i for path, group in now.walk() for n, i in group.arrays.items()}
+        infos = now.by_path()
         if any(info.id != ids.get(path, info.id) for path, info in infos.items()):
             raise NotFound(f"{now.name!r} was replaced meanwhile; nothing was appended")
         for info in (info for info in infos.values() if info.id in calendars):
@@ -71,7 +71,9 @@ def append(update: Update, repeat_labels: bool) -> range:
                 )
         plan.guard(draft)
         promised = {name: Promised(array.shape) for name, array in lazy.items()}
-        steps = append_to_all(session, draft, now, dim, cells | promised, repeat_labels)
+        runs = runs_holding(now, dim, plan.appended)
+        steps = append_to_all(session, draft, now, runs, cells | promised, repeat_labels)
+        declare_steps(draft, now, dim, plan.appended)
         arrays = open_arrays(session, {name: infos[name].id for name in lazy})
         writes = [(arrays[name], p.box, lazy[name]) for name, p in promised.items() if p.box]
         for ticket in tickets_for(writes):

@@ -86,7 +86,7 @@ def to_upwell(
     tree, encodings = _by_group(dataset, name), {"": encoding or {}}
     if isinstance(dataset, xr.DataTree):
         encodings = {path.strip("/"): own for path, own in (encoding or {}).items()}
-    layout = Layout(chunks, order or append_dim, append_dim, encodings)
+    layout = Layout(chunks, order, append_dim, encodings)
     extends = append_dim is not None or mode == "a"
     if region is None and not (extends and exists(session, ref)):
         if parent := name.rpartition("/")[0]:  # One that waits for this very name is given up.

@@ -1,0 +1,69 @@
+"""The runs of a tree, whoever has declared them, and which of their steps show."""
+
+from upwell import _native
+from upwell._catalog import Contents, parent_of
+from upwell._spec import dims_of
+from upwell.errors import InvalidArgument
+
+Withdrawn = dict[str, list[_native.Range]]  # By dimension.
+
+
+def runs_along(root: Contents, dim: str) -> dict[str, _native.GroupSteps]:
+    """The run of each group that has the dimension, by relative path, outermost first."""
+    found: dict[str, _native.GroupSteps] = {}
+    for path, group in root.walk():
+        if path in found or dim not in group.sizes():
+            continue
+        for run in _native.GroupSteps.along(group.listing(), dim).runs:
+            if group.lone or run.name == group.name:
+                found[path] = run
+                found |= {parent_of(root.path_of(info)): run for info in run.arrays}
+    return found
+
+
+def _restarted_dims(group: Contents) -> set[str]:
+    return {info.spec.order for info in group.arrays.values() if info.withdrawn}
+
+
+def withdrawn_steps(root: Contents) -> dict[str, Withdrawn]:
+    """Those of each group's runs, by relative path."""
+    found: dict[str, Withdrawn] = {path: {} for path, _ in root.walk()}
+    for dim in {dim for _, group in root.walk() for dim in _restarted_dims(group)}:
+        for path, run in runs_along(root, dim).items():
+            found[path][dim] = run.withdrawn
+    return found
+
+
+def _ordering_dims(group: Contents, above: str | None) -> set[str]:
+    """For a group that has no steps of its own to go by. `above` has those of a group above it."""
+    if above in group.sizes():
+        return {str(above)}
+    variables = [i for n, i in group.arrays.items() if dims_of(i.spec) not in ((), (n,))]
+    begun = {info.spec.order for info in variables if info.published or info.withdrawn}
+    idle = [info.spec for info in variables if info.spec.order not in begun]
+    if idle and above is None:
+        raise InvalidArgument(
+            f"{idle[0].name!r} has published nothing, and {group.name!r} has no 'time', so it is "
+            "not known which steps to show; name their dimension with set_steps, or with steps= "
+            "when the group is made"
+        )
+    return begun
+
+
+def published_runs(root: Contents) -> dict[str, dict[str, _native.GroupSteps]]:
+    """The runs whose published steps each group shows, by relative path and dimension. Groups that
+    share a run get the same, or they would not open as a tree."""
+    known: dict[str, str | None] = {}
+    dims: dict[str, set[str]] = {}
+    for path, group in root.walk():
+        own, above = group.steps_dim(), known.get(parent_of(path))
+        known[path] = own or above
+        dims[path] = ({own} if own else _ordering_dims(group, above)) | _restarted_dims(group)
+    found: dict[str, dict[str, _native.GroupSteps]] = {path: {} for path in dims}
+    for dim in {dim for own in dims.values() for dim in own}:
+        runs = runs_along(root, dim)
+        judged = {run.name for path, run in runs.items() if dim in dims[path] and run.has_steps}
+        for path, run in runs.items():
+            if run.name in judged:
+                found[path][dim] = run
+    return found
