@@ -25,14 +25,12 @@ CLI::App* Declare(CLI::App& app, const Command& command, Arguments& arguments) {
     if (option.kind == Option::kFlag) {
       declared->add_flag_callback(option.name, [keep] { keep("on"); }, option.help);
     } else if (option.kind == Option::kRepeated) {
-      using Values = std::vector<std::string>;
-      const auto append = [&arguments, key = option.key()](const Values& values) {
-        for (const std::string& value : values) arguments[key] += value + '\0';
+      const auto append = [&arguments, key = option.key()](const std::string& value) {
+        arguments[key] += value + '\0';
       };
-      const bool is_flag = option.name.starts_with('-');
-      declared->add_option_function<Values>(option.name, append, option.help)
-          ->type_name(is_flag ? "VALUE" : "")
-          ->allow_extra_args(!is_flag);
+      declared->add_option_function<std::string>(option.name, append, option.help)
+          ->type_name("VALUE")
+          ->trigger_on_parse();
     } else {
       declared->add_option_function<std::string>(option.name, keep, option.help)
           ->type_name(option.name.starts_with('-') ? "VALUE" : "")

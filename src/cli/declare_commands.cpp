@@ -34,9 +34,9 @@ Status SetSteps(const Cluster& cluster, const Arguments& arguments) {
 }
 
 Status SetMembers(const Cluster& cluster, const Arguments& arguments) {
-  const std::vector<std::string> patterns = ValuesOf(arguments, "pattern");
+  const std::vector<std::string> patterns = ValuesOf(arguments, "members");
   if (patterns.empty() != arguments.contains("none"))
-    return Error(Code::kInvalidArgument, "give either patterns or --none");
+    return Error(Code::kInvalidArgument, "give either --members or --none");
   UPWELL_LET(group, ListNamed(cluster, arguments));
   UPWELL_TRY(cluster.Commit({.edits = {edit::SetMembers{group.reference, patterns}}}));
   if (const auto listing = cluster.List(group.reference); listing.ok()) {
@@ -75,9 +75,9 @@ std::vector<Command> DeclareCommands() {
                      "upwell set-steps control step",
                      {group, {"DIM", "The dimension", Option::kRequired}}, SetSteps),
       ClusterCommand("set-members", "Say which inner groups a group's calls cover, and list them",
-                     "upwell set-members ensemble 'm*' control",
+                     "upwell set-members ensemble --members 'm*' --members control",
                      {group,
-                      {"PATTERN", "Paths below it, with *, ? or [0-9]", Option::kRepeated},
+                      {"--members", "A path below it, with *, ? or [0-9]. Repeat for more", Option::kRepeated},
                       {"--none", "It has no members from now on", Option::kFlag}},
                      SetMembers),
       ClusterCommand(

@@ -33,7 +33,8 @@ def test_an_ensemble_covers_only_its_declared_members(cluster):
         verb, *flags = call.split()
         assert "set_members" in refusal(cluster, verb, "ens", *flags)
 
-    listed = cluster.run("set-members", "ens", "m*", "control", "[0-9]").stdout
+    flags = [word for pattern in ("m*", "control", "[0-9]") for word in ("--members", pattern)]
+    listed = cluster.run("set-members", "ens", *flags).stdout
     assert listed.split() == ["1", "control", "m0", "m1"]
     cluster.run("retain", "ens/control/sst", "--steps", "all")
     dry = cluster.run("retain", "ens", "--steps", "1", "--dry-run").stdout
@@ -77,9 +78,9 @@ def test_steps_run_along_time_unless_the_group_says_otherwise(cluster):
     "words",
     [
         ("set-members", "g"),
-        ("set-members", "g", "m[0"),
-        ("set-members", "g", "../m"),
-        ("set-members", "g", b"\xff".decode(errors="surrogateescape")),
+        ("set-members", "g", "--members", "m[0"),
+        ("set-members", "g", "--members", "../m"),
+        ("set-members", "g", "--members", b"\xff".decode(errors="surrogateescape")),
         ("set-cycles", "g"),
         ("set-cycles", "g", "%m-%d"),
         ("set-cycles", "g", "%Y", "--steps", "0"),

@@ -72,7 +72,7 @@ TEST(DeclaredCycles, NoVersionShowsMoreOrFewerFinishedOnesThanAreKept) {
         return edit.publish().stop() == kCycleSteps;
       });
     });
-    committer.process->Kill();
+    scenario.cluster.PowerOff(committer, 1s);
     scenario.AwaitWhole();
   }
   ASSERT_TRUE(scenario.Await(done).ok());

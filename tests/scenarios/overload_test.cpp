@@ -27,13 +27,13 @@ NodeOptions SmallDisks() {
   return options;
 }
 
-ClusterStatus StatusOf(Scenario& scenario) {
+ClusterStatus StatusOfCrowd(Scenario& scenario) {
   return *scenario.world.Run(GetStatus(scenario.testbed.client));
 }
 
 std::int64_t Total(Scenario& scenario, const std::string& counter) {
   std::int64_t total = 0;
-  for (NodeStatus& node : StatusOf(scenario).nodes) total += node.counters[counter];
+  for (NodeStatus& node : StatusOfCrowd(scenario).nodes) total += node.counters[counter];
   return total;
 }
 
@@ -113,7 +113,7 @@ TEST(Overload, AHungArchiveStopsOnlyColdReadsAndIsReported) {
   EXPECT_LT(TimeOf(scenario, scenario.Read(warm, scenario.array.Slab(0, 1))), 50ms);
   ASSERT_TRUE(scenario.world.Run(Evict(scenario.testbed.client, false)).ok());
   EXPECT_LT(TimeOf(scenario, scenario.Read(warm, scenario.array.Slab(0, 1))), 500ms);
-  const NodeStatus node = StatusOf(scenario).nodes.front();
+  const NodeStatus node = StatusOfCrowd(scenario).nodes.front();
   EXPECT_THAT(node.problems, testing::Contains(HasSubstr("the archive hangs")));
   EXPECT_EQ(std::ranges::find(node.loads, "cold", &ClientLoad::client)->running, 50);
 
