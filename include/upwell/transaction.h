@@ -70,6 +70,12 @@ struct Take {
   bool emptied = false;   // They hold only fill.
   bool relabels = false;  // They get other labels than they had.
 };
+// Made by `GroupSteps::Append`, for the cells of a withdrawn step that must not stay when it is
+// taken again. They become fill before any write of the commit, and no cells travel for that.
+struct Clear {
+  std::uint64_t array = 0;
+  Box box;
+};
 // Withdraws `step` and all later ones, as before a model that restarts writes them again.
 struct Unpublish {
   std::uint64_t array = 0;
@@ -157,7 +163,7 @@ using Edit =
                  edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish, edit::Unpublish,
                  edit::Retain, edit::Watch, edit::ExpectUnwritten, edit::ExpectShape, edit::Attach,
                  edit::Take, edit::RetainGroup, edit::SetSteps, edit::SetMembers, edit::SetCycles,
-                 edit::RetainCycles, edit::Finish>;
+                 edit::RetainCycles, edit::Finish, edit::Clear>;
 
 struct BoxWrite {
   std::uint64_t array = 0;
@@ -166,15 +172,6 @@ struct BoxWrite {
 };
 
 struct RankRun;
-
-// Made by `GroupSteps::Append`: cells of a withdrawn step that must not stay when it is taken
-// again.
-struct Emptied {
-  std::uint64_t array = 0;
-  Box box;
-  std::vector<edit::ExpectShape> guards;  // Fails once another append has taken the step.
-  bool labels = false;
-};
 
 // Makes a transaction one rank's part of a collective write. Each rank commits its own, and each
 // call ends when the cluster has committed all the parts at once, or knows that it never will.
@@ -205,8 +202,6 @@ struct Transaction {
   // writes, in order. Several of them may have the same edit, such as a resize.
   std::vector<std::string> tickets = {};
   std::optional<RankPart> share = {};
-  // They may be larger than a commit, so they become fill beforehand, even if this one then fails.
-  std::vector<Emptied> emptied = {};
   bool keeps_all_bits =
       false;  // Despite `ArraySpec::keep_bits`, for cells that were stored before.
 };

@@ -112,22 +112,25 @@ class AppendPlanner {
         UPWELL_TRY(CheckLabelsAreNew(array, steps));
     }
     std::vector<Edit> conditions;
-    const std::size_t emptied_before = transaction.emptied.size();
     for (const SeriesArray& array : arrays_) {
       if (!new_.step) conditions.emplace_back(Condition(array, steps));
-      AddArray(array, steps, transaction);
+      AddArray(array, steps, conditions, transaction);
     }
     // They speak of the shapes before the commit.
     transaction.edits.insert(transaction.edits.begin(), conditions.begin(), conditions.end());
-    if (transaction.emptied.size() > emptied_before) EmptyLabelsFirst(steps, transaction);
     return steps;
   }
 
  private:
+  static edit::ExpectShape SameShape(const SeriesArray& array, const Range& steps) {
+    return {.array = array.info->id,
+            .shape_version = array.info->shape_version,
+            .first_step = steps.start};
+  }
+
   edit::ExpectShape Condition(const SeriesArray& array, const Range& steps) const {
     const ArrayInfo& info = *array.info;
-    edit::ExpectShape condition{info.id, info.shape_version};
-    condition.first_step = steps.start;
+    edit::ExpectShape condition = SameShape(array, steps);
     if (const auto given = new_.cells.find(info.id); given != new_.cells.end()) {
       if (given->second) condition.cells_digest = Checksum(*given->second);
     } else if (array.has_steps() && (array.withdrawn.Touches(steps) || IsWithdrawn(steps.start))) {
@@ -175,7 +178,7 @@ class AppendPlanner {
            !KeepsLabel(step, start);
   }
 
-  // An append that failed may have emptied the label. An array that is ordered otherwise has no
+  // A failed append of 0.4.0 may have emptied the label. An array that is ordered otherwise has no
   // withdrawn steps to remember that by, and a late one may have been written under the old label.
   bool RelabelsFor(const SeriesArray& array, std::int64_t step, std::int64_t start) const {
     return Relabels(step, start) ||
@@ -317,7 +320,8 @@ class AppendPlanner {
     return is_stale && (array.follows || !KeepsLabel(step, start));
   }
 
-  void AddArray(const SeriesArray& array, const Range& steps, Transaction& transaction) const {
+  void AddArray(const SeriesArray& array, const Range& steps, std::vector<Edit>& conditions,
+                Transaction& transaction) const {
     const std::uint64_t id = array.info->id;
     const auto cells = new_.cells.find(id);
     const bool is_given = cells != new_.cells.end();
@@ -332,9 +336,13 @@ class AppendPlanner {
           KeepsLabel(step, steps.start))
         taken.Remove(step, step + 1);
     }
-    for (const Range& run : leftovers.Ranges()) {
-      transaction.emptied.push_back(Emptying(array, run));
-      if (!relabels) transaction.emptied.back().guards.push_back(Condition(array, steps));
+    for (const Range& run : leftovers.Ranges())
+      transaction.edits.emplace_back(Clearing(array, run));
+    if (new_.step && !leftovers.runs().empty()) {
+      // Another client may take the step, publish it in this array alone, or write to it.
+      const SeriesArray& leader = *std::ranges::max_element(arrays_, {}, &SeriesArray::decides);
+      conditions.emplace_back(SameShape(leader, steps));
+      conditions.emplace_back(relabels ? SameShape(array, steps) : Condition(array, steps));
     }
     if (array.shape[array.axis] < steps.stop) {
       edit::Resize resize{id, std::vector<std::int64_t>(array.shape.size(), -1)};
@@ -365,30 +373,11 @@ class AppendPlanner {
     }
   }
 
-  // Nobody may take the fill for the cells of the old label.
-  void EmptyLabelsFirst(const Range& steps, Transaction& transaction) const {
-    RangeSet relabelled;
-    for (std::int64_t step = steps.start; step < std::min(steps.stop, length_); ++step) {
-      if (Relabels(step, steps.start)) relabelled.Add(step, step + 1);
-    }
-    for (const Range& run : relabelled.Ranges()) {
-      Emptied labels = Emptying(*coordinate_, run);
-      labels.labels = true;
-      for (const SeriesArray& array : arrays_) {
-        if (array.decides) labels.guards.push_back({array.info->id, array.info->shape_version});
-      }
-      transaction.emptied.insert(transaction.emptied.begin(), labels);
-    }
-  }
-
-  Emptied Emptying(const SeriesArray& array, const Range& steps) const {
-    const ArrayInfo& guard = *std::ranges::max_element(arrays_, {}, &SeriesArray::decides)->info;
-    Emptied emptied{array.info->id, array.BoxOf(steps), {{guard.id, guard.shape_version}}};
-    // Another client may publish the step in this array alone.
-    emptied.guards.push_back({array.info->id, array.info->shape_version});
-    for (int dim = 0; dim < emptied.box.rank(); ++dim)
-      emptied.box[dim].stop = std::min(emptied.box[dim].stop, array.info->spec.shape[dim]);
-    return emptied;
+  static edit::Clear Clearing(const SeriesArray& array, const Range& steps) {
+    edit::Clear clear{array.info->id, array.BoxOf(steps)};
+    for (int dim = 0; dim < clear.box.rank(); ++dim)
+      clear.box[dim].stop = std::min(clear.box[dim].stop, array.info->spec.shape[dim]);
+    return clear;
   }
 
   const std::vector<SeriesArray> arrays_;

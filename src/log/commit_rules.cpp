@@ -75,6 +75,7 @@ Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const C
   write_.shards.clear();
   watched_.clear();
   chunks_ = 0;
+  UPWELL_TRY(AddClearing(catalog, change));
   if (!change.prepared_ids().empty()) {
     UPWELL_LET(prepared, UnpackPrepared(change));
     for (const pb::Change& entry : prepared.entries()) {
@@ -94,6 +95,25 @@ std::shared_ptr<const Geometry> WriteChecker::GeometryOf(const ArrayEntry& array
     recent = std::make_shared<const Geometry>(geometry);
   }
   return recent;
+}
+
+// They need no acknowledgements, and the edits have checked the author's rights.
+Status WriteChecker::AddClearing(const Catalog& catalog, const pb::Change& change) {
+  std::int64_t chunks = 0;
+  for (const pb::Edit& edit : change.edits()) {
+    if (!edit.has_clear_cells()) continue;
+    const auto array = catalog.Find(ArrayId{edit.clear_cells().array()});
+    if (!array) return NoSuchArray(ArrayId{edit.clear_cells().array()});
+    UPWELL_LET(box, DecodeBox(edit.clear_cells().box()));
+    UPWELL_TRY(array->Admits(box));
+    const Cuts cuts(*array->layout, box);
+    if (cuts.size() > kMaxChunksPerCommit - chunks) return TooManyChunks(kMaxChunksPerCommit);
+    chunks += cuts.size();
+    cuts.AppendShards(write_.shards);
+    const auto number = static_cast<std::uint32_t>(write_.parts.size());
+    write_.parts.push_back({GeometryOf(*array), box, kClearingId, number});
+  }
+  return {};
 }
 
 Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Rights& rights,

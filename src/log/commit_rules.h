@@ -10,6 +10,9 @@
 
 namespace upwell {
 
+// The id of the parts that clear their cells. Nothing is staged for those, since the log says all.
+inline constexpr WriteId kClearingId{UINT64_MAX, UINT64_MAX};
+
 struct CommittedWrite {
   struct Part {
     // As it was at the commit. Not its entry, of which each append makes a new copy.
@@ -18,6 +21,8 @@ struct CommittedWrite {
     // What its pieces were staged as. The parts of one id are in a row, numbered from zero.
     WriteId id;
     std::uint32_t number = 0;
+
+    bool clears() const { return id == kClearingId; }
   };
 
   Version version{};
@@ -40,6 +45,7 @@ class WriteChecker {
   const std::vector<ArrayId>& watched() const { return watched_; }
 
  private:
+  Status AddClearing(const Catalog& catalog, const pb::Change& change);
   // Adds the parts that were staged under one id.
   Status Add(const LogState& state, const Catalog& catalog, const Rights& rights,
              const pb::Change& staged);

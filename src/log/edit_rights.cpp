@@ -63,6 +63,8 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
       return CheckWrite(rights, catalog, edit.publish().array());
     case pb::Edit::kUnpublish:
       return CheckWrite(rights, catalog, edit.unpublish().array());
+    case pb::Edit::kClearCells:
+      return CheckWrite(rights, catalog, edit.clear_cells().array());
     case pb::Edit::kTake:
       return CheckWrite(rights, catalog, edit.take().array());
     case pb::Edit::kWatch:

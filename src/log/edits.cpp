@@ -178,6 +178,11 @@ class Editor {
         return CheckUnwritten(edit.expect_unwritten());
       case pb::Edit::kRetain:
         return Retain(edit.retain());
+      case pb::Edit::kClearCells:  // `WriteChecker` does the rest.
+        return draft_.Modify(edit.clear_cells().array(), [&](ArrayEntry& array) {
+          NoteRestart(state_, array);
+          return Status();
+        });
       case pb::Edit::kDeclare:
         return datasets_.Declare(edit.declare());
       case pb::Edit::kAttach:

@@ -234,7 +234,9 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     if (!state_.catalog->with_layouts().empty()) UncoverWritten(state_, *write);
     for (const ShardId shard : write->shards)
       state_.shards[Raw(shard)].last_commit = write->version;
-    for (const auto& part : write->parts) SettleSteps(state_, part.array->id(), part.box);
+    for (const auto& part : write->parts) {
+      if (!part.clears()) SettleSteps(state_, part.array->id(), part.box);
+    }
     unarchived_.Add(*write);
   }
   NoteWrittenSteps(state_, change, marks);

@@ -23,12 +23,6 @@ std::int64_t StepCount(const ArrayEntry& array) {
   return array.spec.shape[array.layout->order_dim];
 }
 
-// An append or a read that was planned before must be refused, as after a resize.
-void NoteRestart(const LogState& state, ArrayEntry& array) {
-  array.shape_version = state.version;
-  if (KeepsMarks(state)) ++array.steps.restarts;
-}
-
 void NoteWithdrawal(StepMarks& marks, std::int64_t from, Version version) {
   auto& withdrawals = marks.withdrawals;
   withdrawals.erase(withdrawals.lower_bound(from), withdrawals.end());
@@ -148,6 +142,11 @@ std::int64_t ExpiredSteps(const ArrayEntry& array) {
   const auto& dropped = array.dropped.runs();
   if (array.retained_steps == 0 || !dropped.contains(0)) return 0;
   return dropped.at(0) <= StepCount(array) - array.retained_steps ? dropped.at(0) : 0;
+}
+
+void NoteRestart(const LogState& state, ArrayEntry& array) {
+  array.shape_version = state.version;
+  if (KeepsMarks(state)) ++array.steps.restarts;
 }
 
 void NoteGrowth(const LogState& state, ArrayEntry& array, std::int64_t old_length) {
@@ -304,7 +303,7 @@ Result<NewMarks> MarkWrittenSteps(const Catalog& catalog, Level level, const pb:
   for (const CommittedWrite::Part& part : write.parts) {
     const auto array = catalog.Find(part.array->id());
     const Range& steps = part.box[part.array->layout->order_dim];
-    if (!array || part.box.cell_count() == 0 || !IsNews(*array, steps)) continue;
+    if (!array || part.clears() || part.box.cell_count() == 0 || !IsNews(*array, steps)) continue;
     std::vector<Range>& writes = news[array->id()];
     if (writes.empty() || writes.back() != steps) writes.push_back(steps);
   }

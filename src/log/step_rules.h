@@ -17,6 +17,8 @@ RangeSet WithdrawnSteps(const ArrayEntry& array);
 std::int64_t ExpiredSteps(const ArrayEntry& array);
 
 // Each of these is part of the edit that `state` is applying.
+// After the first, an append or a read that was planned before is refused, as after a resize.
+void NoteRestart(const LogState& state, ArrayEntry& array);
 void NoteGrowth(const LogState& state, ArrayEntry& array, std::int64_t old_length);
 void PublishSteps(const LogState& state, ArrayEntry& array, std::int64_t start, std::int64_t stop);
 void WithdrawSteps(const LogState& state, ArrayEntry& array, std::int64_t from);

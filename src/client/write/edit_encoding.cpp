@@ -95,6 +95,12 @@ Status EncodeKind(const edit::Take& edit, pb::Edit& out) {
   return {};
 }
 
+Status EncodeKind(const edit::Clear& edit, pb::Edit& out) {
+  out.mutable_clear_cells()->set_array(edit.array);
+  Encode(edit.box, out.mutable_clear_cells()->mutable_box());
+  return {};
+}
+
 Status EncodeKind(const edit::Unpublish& edit, pb::Edit& out) {
   EncodeSteps(edit.array, edit.step, 0, *out.mutable_unpublish());
   return {};

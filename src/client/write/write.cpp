@@ -8,7 +8,6 @@
 #include "client/cluster/calls.h"
 #include "client/cluster/metadata.h"
 #include "client/write/doubt.h"
-#include "client/write/emptying.h"
 #include "client/write/member_calls.h"
 #include "client/write/part_conditions.h"
 #include "client/write/staging.h"
@@ -123,8 +122,7 @@ Status Refusal(const pb::CommitResponse& response) {
 bool Attempt::IsSmall() const {
   return client_.combines() && !change_.pieces.empty() &&
          change_.bytes() <= client_.options().large_call_bytes() && message_.prepared().empty() &&
-         message_.claim_key() == 0 && !message_.only_empties() &&
-         (!EditsCatalog(message_) || message_.has_share());
+         message_.claim_key() == 0 && (!EditsCatalog(message_) || message_.has_share());
 }
 
 // Tries once, at the owner of the largest piece, which neighbouring ranks mostly have in common.
@@ -387,7 +385,6 @@ Task<Result<PlannedChange>> PlanPart(Client& client, const Transaction& transact
   UPWELL_CO_TRY(co_await CheckShapesNow(client, transaction));
   auto change = co_await PlanChange(client, transaction, Goal::kPrepare);
   UPWELL_CO_TRY(change);
-  UPWELL_CO_TRY(co_await EmptyBoxes(client, transaction));
   // Only an append's must hold at the commit too, or it would overwrite another's step, and those
   // that guard labels.
   auto& edits = *change->message.mutable_edits();
@@ -569,7 +566,6 @@ Task<Result<Version>> Commit(Client& client, const Transaction& transaction, boo
         co_await AddPartConditions(client, transaction, /*is_ticket=*/false, change.message));
   }
   UPWELL_CO_TRY(AddTickets(client, transaction.tickets, change.message));
-  if (!transaction.emptied.empty()) UPWELL_CO_TRY(co_await EmptyBoxes(client, transaction));
   if (change.message.edits().empty() && !WritesCells(change.message)) co_return Version{};
   const auto outcome = co_await RunAttempts(client, change, Goal::kCommit, in_doubt);
   if (outcome.code() != Code::kDropped || !transaction.tickets.empty()) co_return outcome;
@@ -607,12 +603,6 @@ Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transa
                                        std::uint64_t key) {
   UPWELL_CO_LET(change, co_await PlanChange(client, transaction, Goal::kCommit));
   change.message.set_claim_key(key);
-  co_return co_await RunAttempts(client, change, Goal::kCommit, nullptr);
-}
-
-Task<Result<Version>> CommitFill(Client& client, const Transaction& transaction) {
-  UPWELL_CO_LET(change, co_await PlanChange(client, transaction, Goal::kCommit));
-  change.message.set_only_empties(true);
   co_return co_await RunAttempts(client, change, Goal::kCommit, nullptr);
 }
 

@@ -45,9 +45,6 @@ Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, bool* in_doubt =
 Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transaction,
                                        std::uint64_t key);
 
-// The same for fill, which does not make its steps count as written.
-Task<Result<Version>> CommitFill(Client& client, const Transaction& transaction);
-
 // Stages the transaction's cells, commits nothing, and gives a ticket. See `Cluster::Prepare`.
 Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction);
 

@@ -94,7 +94,7 @@ Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loade
   for (std::size_t count = 0; !pieces.empty(); pieces = pieces.subspan(count)) {
     count = PiecesThatFit(chunk, pieces, size);
     for (const DirtyPiece& piece : pieces.first(count)) {
-      if (pieces_.IsInMemory(piece.KeyIn(chunk))) continue;
+      if (piece.clears() || pieces_.IsInMemory(piece.KeyIn(chunk))) continue;
       loaded.from = std::max(loaded.from, Tier::kDisk);
       disk_read_bytes_ += piece.BytesIn(chunk);
       loaded_bytes_ += piece.BytesIn(chunk);
@@ -134,8 +134,16 @@ Task<Result<std::vector<PeerPieces::Wanted>>> Assembler::Gather(
     const Recipe& recipe, std::span<const DirtyPiece> pieces) {
   const ChunkKey& chunk = recipe.chunk();
   std::vector<PeerPieces::Wanted> wanted;
-  for (const DirtyPiece& piece : pieces)
+  for (const DirtyPiece& piece : pieces) {
     wanted.push_back({piece.KeyIn(chunk), piece.BytesIn(chunk)});
+    if (!piece.clears()) continue;
+    const auto fill = [layout = recipe.layout(), size_bytes = wanted.back().size_bytes] {
+      const Bytes cells = Bytes::Allocate(size_bytes);
+      FillCells(Writable(cells), layout->fill_value);
+      return cells;
+    };
+    wanted.back().cells = co_await Compute(runtime_, wanted.back().size_bytes, fill);
+  }
   co_return co_await Gather(recipe.layout()->ShardOf(chunk), std::move(wanted));
 }
 
@@ -143,6 +151,7 @@ Task<Result<std::vector<PeerPieces::Wanted>>> Assembler::Gather(
     ShardId shard, std::vector<PeerPieces::Wanted> wanted) {
   const Status local =
       co_await ForEach(wanted.size(), kDiskReadsAtOnce, [&](std::size_t i) -> Task<Status> {
+        if (!wanted[i].lacking()) co_return Status();
         const auto cells = co_await pieces_.Read(wanted[i].key);
         if (cells.ok() && std::ssize(*cells) == wanted[i].size_bytes) wanted[i].cells = *cells;
         co_return cells.code() == Code::kIoError ? cells.status() : Status();

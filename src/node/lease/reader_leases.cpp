@@ -137,7 +137,8 @@ Task<> ReaderLeases::AwaitEndedEverywhere(const pb::Change& change, Version vers
   const LogState& state = log_.state();
   const auto may_end_leases = [&](const pb::Edit& edit) {
     if (!edit.has_resize())
-      return edit.has_rename() || edit.has_revoke_user() || edit.has_unpublish();
+      return edit.has_rename() || edit.has_revoke_user() || edit.has_unpublish() ||
+             edit.has_clear_cells();
     const auto array = state.catalog->Find(ArrayId{edit.resize().array()});
     const auto old = before != nullptr ? before->Find(ArrayId{edit.resize().array()}) : nullptr;
     // A member that has yet to hear that the array grows at all still answers for its length.

@@ -110,7 +110,8 @@ void DirtyChunks::Add(const CommittedWrite& write, std::optional<ShardId> only) 
                    Raw(write.version));
       listed.push_back(piece);
       shard->second.bytes += bytes;
-      if (shard->second.seated) pieces_.Require(piece.KeyIn(chunk), {id, write.version, bytes});
+      if (shard->second.seated && !piece.clears())
+        pieces_.Require(piece.KeyIn(chunk), {id, write.version, bytes});
       if (log_.Owns(id)) on_written_(chunk, piece);
     }
   }

@@ -19,6 +19,8 @@ class DirtyPiece {
   const Geometry& array() const { return *part_->array; }
   // Among all the parts of its commit.
   std::uint32_t place() const { return part_->place; }
+  // Its cells are fill, and no node stores them.
+  bool clears() const { return part_->id == kClearingId; }
   PieceKey KeyIn(const ChunkKey& chunk) const { return {part_->id, part_->number, chunk}; }
   Box BoxIn(const ChunkKey& chunk) const;
   std::int64_t BytesIn(const ChunkKey& chunk) const;

@@ -121,6 +121,7 @@ class RecordMaker {
       kind = Below(pb::Edit::kAttach + 1);
     }
     if (Below(20) == 0) kind = pb::Edit::kTake;
+    if (Below(20) == 0) kind = pb::Edit::kClearCells;
     if (Below(12) == 0) kind = pb::Edit::kDeclare;
     switch (static_cast<pb::Edit::KindCase>(kind)) {
       case pb::Edit::KIND_NOT_SET:
@@ -160,6 +161,10 @@ class RecordMaker {
         return edit.mutable_retain()->set_array(Array());
       case pb::Edit::kDeclare:
         return MakeDeclaration(*edit.mutable_declare());
+      case pb::Edit::kClearCells:
+        Encode(Box{{Mostly(Below(4)), Mostly(4 + Below(5))}, {0, Mostly<std::int64_t>(8)}},
+               edit.mutable_clear_cells()->mutable_box());
+        return edit.mutable_clear_cells()->set_array(Array());
       case pb::Edit::kWatch:
         edit.mutable_watch()->set_key(Below(2));
         return edit.mutable_watch()->set_array(Array());
