@@ -245,7 +245,9 @@ Status OutdateRestarts(CatalogDraft& draft, const ArrayEntry& newcomer) {
   std::vector<ArrayId> found;  // One of each group around it that has withdrawn some of its steps.
   for (std::string group = ParentOf(newcomer.spec.name); !group.empty(); group = ParentOf(group)) {
     draft.now().ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
+      // An append has no condition on an array that it did not see.
       if (!entry.array || entry.array->original != ArrayId{} ||
+          (draft.state().level >= Level::kRelease05 && draft.IsNewcomer(*entry.array)) ||
           std::ranges::count(newcomer.spec.dims, entry.array->spec.order) == 0 ||
           WithdrawnSteps(*entry.array).runs().empty()) {
         return true;
