@@ -25,6 +25,10 @@ void BindDeclarations(nb::module_& module) {
   module.def("declarations_in", DeclarationsIn);
   module.def("members_of", MembersOf);
   module.def("cycles_of", CyclesOf);
+  module.def("renamed", [](ArrayInfo info, const std::string& name) {
+    info.spec.name = name;
+    return info;
+  });
 }
 
 }  // namespace upwell::python

@@ -84,10 +84,14 @@ class Contents:
         return {join(at, n): info for at, group in self.walk() for n, info in group.arrays.items()}
 
     def listing(self) -> _native.Listing:
+        """An array that it has borrowed from a group above is named by its place here."""
         listing = _native.Listing()
-        listing.arrays = [info for _, group in self.walk() for info in group.arrays.values()]
-        if not self.lone:
-            listing.groups = {group.name: group.attributes for _, group in self.walk()}
+        if self.lone:
+            listing.arrays = list(self.arrays.values())
+            return listing
+        named = ((join(self.name, path), info) for path, info in self.by_path().items())
+        listing.arrays = [i if i.spec.name == n else _native.renamed(i, n) for n, i in named]
+        listing.groups = {group.name: group.attributes for _, group in self.walk()}
         return listing
 
     def ordered_arrays(self) -> dict[str, _native.ArrayInfo]:

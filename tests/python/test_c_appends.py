@@ -42,23 +42,33 @@ def test_an_inner_group_with_steps_of_its_own_is_left_alone(store, name, append,
         assert_untouched(normals, None)
 
 
-def test_a_nest_needs_a_new_time_and_does_not_grow_alone(store, name, append):
+def test_a_nest_that_is_a_member_needs_a_new_time(store, name, append):
     run = new_run(store, name, ())
     nest = new_run(run, "nest", ())
+    run.set_members("nest")
     append(run, 0, 6, {"nest/time": 6})
     with pytest.raises(Refused, match="fill value"):
         append(run, 1, 12)
     with pytest.raises(Refused, match="twice"):
         append(run, 1, 12, {"nest/time": 6})
-    with pytest.raises(Refused, match="shares"):
-        append(nest, 1, 12)
     append(run, 1, 12, {"nest/time": 12})
     assert (nest["time"][:].tolist(), nest.latest()) == ([6, 12], 1)
+
+
+def test_a_nest_without_times_does_not_grow_alone(store, name, append):
+    run = new_run(store, name, ())
+    nest = by_hand(run, 0, dated=False)
+    with pytest.raises(Refused, match="time"):
+        append(nest, 0, 6)
+    assert nest.sizes["time"] == 0
+    append(run, 0, 6)
+    assert nest.latest() == 0
 
 
 def test_a_nest_that_another_part_begins_has_its_first_step_published(store, name, append):
     run = new_run(store, name, ())
     nest = new_run(run, "nest", ())
+    run.set_members("nest")
     with store.prepare() as part:
         for array in (nest["time"], nest["sst"]):
             part.resize(array, time=1)

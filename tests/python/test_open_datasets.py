@@ -149,28 +149,30 @@ def test_an_inner_group_with_its_own_steps_takes_no_labels_of_its_run(store, nam
 
 
 @pytest.mark.parametrize(
-    ("stored", "added", "order"),
+    ("stored", "declared", "added", "order"),
     [
-        (("y", "x"), ("time", "y", "x"), "time"),
-        (("y", "x"), ("y", "x", "time"), "time"),
-        (("y", "x"), ("valid_time", "y", "x"), "valid_time"),
-        (("y", "x"), ("y", "x", "valid_time"), "valid_time"),
-        (("y", "x"), ("t", "y", "x"), "t"),
-        (("latitude", "longitude"), ("number", "latitude", "longitude"), "number"),
-        (("cycle", "x"), ("x", "cycle"), "cycle"),
-        (("step", "x"), ("member", "step", "x"), "step"),
-        (("step", "x"), ("step", "lead_time", "x"), "step"),
-        (("member", "time"), ("time", "member"), "member"),
-        (("init_time", "x"), ("time", "init_time"), "init_time"),
+        (("y", "x"), None, ("time", "y", "x"), "time"),
+        (("y", "x"), None, ("y", "x", "time"), "time"),
+        (("y", "x"), None, ("valid_time", "y", "x"), "valid_time"),
+        (("y", "x"), None, ("y", "x", "valid_time"), "valid_time"),
+        (("y", "x"), None, ("t", "y", "x"), "t"),
+        (("latitude", "longitude"), None, ("number", "latitude", "longitude"), "number"),
+        (("y", "x"), "order", ("y", "x", "time"), "time"),
+        (("cycle", "x"), "order", ("x", "cycle"), "cycle"),
+        (("step", "x"), "order", ("member", "step", "x"), "step"),
+        (("step", "x"), "order", ("step", "lead_time", "x"), "step"),
+        (("member", "time"), "append_dim", ("time", "member"), "member"),
+        (("init_time", "x"), "append_dim", ("time", "init_time"), "init_time"),
     ],
 )
-def test_an_added_variable_is_ordered_as_its_run_but_not_as_a_grid(
-    store, name, stored, added, order
+def test_an_added_variable_is_ordered_by_its_groups_steps(
+    store, name, stored, declared, added, order
 ):
     def ones(variable, dims):
         return xr.Dataset({variable: (dims, np.ones([2] * len(dims)))})
 
-    upwell.to_upwell(ones("old", stored), store.url(name), order=stored[0])
+    options = {declared: stored[0]} if declared else {}
+    upwell.to_upwell(ones("old", stored), store.url(name), **options)
     upwell.to_upwell(ones("new", added), store.url(name), mode="a")
     assert store[name]["new"].order == order
 
@@ -178,29 +180,12 @@ def test_an_added_variable_is_ordered_as_its_run_but_not_as_a_grid(
 @pytest.mark.parametrize(
     ("old", "new"), [("a", "b"), ("year", "lead"), ("i", "member"), ("obs", "depth")]
 )
-def test_an_added_variable_is_refused_if_either_dimension_may_hold_the_steps(
-    store, name, url, old, new
-):
-    track = {"lat": (old, np.ones(3), {"units": "degrees_north"})} if old == "obs" else {}
-    upwell.to_upwell(xr.Dataset({"old": ((old, "x"), np.ones((3, 2)))}, track), url)
+def test_an_added_variable_names_the_steps_only_by_its_order(store, name, url, old, new):
+    upwell.to_upwell(xr.Dataset({"old": ((old, "x"), np.ones((3, 2)))}), url)
     added = xr.Dataset({"new": ((new, old, "x"), np.ones((2, 3, 2)))})
-    with pytest.raises(ValueError, match=f"order='{old}' or order='{new}'"):
-        upwell.to_upwell(added, url, mode="a")
-    assert "new" not in store[name]
+    upwell.to_upwell(added.rename(new="first"), url, mode="a")
+    with pytest.raises(ValueError, match="steps="):
+        store[name].retain(1)
     upwell.to_upwell(added, url, mode="a", order=old)
     upwell.to_upwell(added.rename({"new": "newer", new: "c"}), url, mode="a")
-    assert store[name]["new"].order == store[name]["newer"].order == old
-
-
-@pytest.mark.parametrize("sign", ["durations", "dates", "restart", "window", "one step"])
-def test_an_added_variable_joins_a_run_that_has_shown_its_steps(store, name, url, sign):
-    steps = 1 if sign == "one step" else 3
-    coords = {"a": np.arange(steps).astype("m8[s]")} if sign == "durations" else {}
-    coords |= {"when": ("a", np.arange(steps).astype("M8[s]"))} if sign == "dates" else {}
-    upwell.to_upwell(xr.Dataset({"old": (("a", "x"), np.ones((steps, 2)))}, coords), url)
-    if sign == "restart":
-        store[name].unpublish(2)
-    elif sign == "window":
-        store[name].retain(5, dim="a")
-    upwell.to_upwell(xr.Dataset({"new": (("b", "a", "x"), np.ones((2, steps, 2)))}), url, mode="a")
-    assert store[name]["new"].order == "a"
+    assert store[name].steps == store[name]["new"].order == store[name]["newer"].order == old

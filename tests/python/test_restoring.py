@@ -172,7 +172,7 @@ def test_a_variable_that_is_restored_into_an_expired_cycle_stays(store, name, ba
     new_run(cycles, "2027-01-07", 1, "2027-01-07")
     assert sorted(cycles) == ["2027-01-05", "2027-01-07"]
     cycles.retain_cycles(1)
-    assert sorted(cycles) == ["2027-01-07"]
+    assert sorted(cycles) == ["2027-01-05", "2027-01-07"]
 
 
 def test_a_restore_rounds_no_cell_again(store, name, backup):

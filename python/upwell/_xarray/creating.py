@@ -150,6 +150,17 @@ def _merged_attributes(
     return _attributes.encode(attrs, {"attributes": list(old | attrs), "arrays": names})
 
 
+def _steps_dims(stored: Mapping[str, Contents], added: Schema) -> dict[str, str | None]:
+    """For each group that gets variables, that of its stored steps or of those above it."""
+    dims, sizes = dict[str, str | None](), added.sizes()
+    for path in added.groups:
+        own = stored[path].steps_dim() if path in stored else None
+        if own and "time" in sizes[path] and _native.STEPS_KEY not in stored[path].attributes:
+            own = "time"  # An order counts only while there is none.
+        dims[path] = own or dims.get(parent_of(path))
+    return dims
+
+
 def _gained_declarations(group: Contents, given: Mapping[str, str]) -> dict[str, str]:
     """New variables name the steps only of a group that has none. Two orders cancel out."""
     if order := given.get(_native.ORDER_KEY):
@@ -222,11 +233,8 @@ def add(
     dims = {dim for variable in schema.variables.values() for dim in variable.dims}
     idle = {dim for group in stored.values() for dim in group.sizes()} - dims
     chunks = {dim: length for dim, length in (layout.chunks or {}).items() if dim not in idle}
-    order, steps = None if layout.order in idle else layout.order, dict[str, str | None]()
-    for path in tree:
-        own = stored[path].steps_dim() if path in stored else None
-        steps[path] = own or steps.get(parent_of(path))
-    specs = array_specs(schema, chunks, order, steps)
+    order = None if layout.order in idle else layout.order
+    specs = array_specs(schema, chunks, order, _steps_dims(stored, schema))
     groups = group_attributes(schema, order=order)
     staging = Staging(session, contents.ref, replace=True, remedy="")
     with staging.attempt(resumable=False):
