@@ -189,6 +189,9 @@ class Cluster {
   // Gives a transaction that drops the steps that `FindDates` finds, by its own dates in each run.
   Result<Transaction> PlanDropDates(const std::string& name, const std::string& dim,
                                     const std::string& first, const std::string& last) const;
+  // Gives what `GroupSteps::Retain` adds, also for a group whose declared members are yet to come.
+  Result<Transaction> PlanRetain(const std::string& name, const std::string& dim,
+                                 std::int64_t steps) const;
   // Gives a transaction with one `edit::RetainCycles`, unless the log would refuse that.
   Result<Transaction> PlanRetainCycles(const std::string& group, std::int64_t cycles) const;
 

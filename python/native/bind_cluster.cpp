@@ -62,6 +62,7 @@ void BindCluster(nb::module_& module) {
            nb::arg())
       .def("find_dates", Blocking(&Cluster::FindDates), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
            nb::arg().none())
+      .def("plan_retain", Blocking(&Cluster::PlanRetain))
       .def("plan_drop_dates", Blocking(&Cluster::PlanDropDates))
       .def("stat_sources", Blocking(&Cluster::StatSources))
       .def("list_source", Blocking(&Cluster::ListSource))

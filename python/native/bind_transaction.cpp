@@ -135,8 +135,7 @@ void BindTransaction(nb::module_& module) {
       .def("publish", &GroupSteps::Publish)
       .def("unpublish", &GroupSteps::Unpublish)
       .def("check_unambiguous", Blocking(&GroupSteps::CheckUnambiguous))
-      .def("drop", Blocking(&GroupSteps::Drop))
-      .def("retain", Blocking(&GroupSteps::Retain));
+      .def("drop", Blocking(&GroupSteps::Drop));
 
   module.def("labels_of", LabelsOf);
 }

@@ -261,7 +261,8 @@ class Group(Namespace):
         The window follows the newest step that all of them have published.
         """
         window = checked_count(steps, "the steps to retain")
-        commit(self._session, lambda draft: self._steps(dim).retain(window, draft.edits))
+        plan = self._session.writer().plan_retain
+        commit(self._session, lambda draft: draft.edits.extend(plan(self._ref, dim or "", window)))
 
     def latest(self, *, dim: str | None = None) -> int | None:
         """The newest step that all arrays have published."""

@@ -342,7 +342,7 @@ class AppendPlanner {
       // Another client may take the step, publish it in this array alone, or write to it.
       const SeriesArray& leader = *std::ranges::max_element(arrays_, {}, &SeriesArray::decides);
       conditions.emplace_back(SameShape(leader, steps));
-      conditions.emplace_back(relabels ? SameShape(array, steps) : Condition(array, steps));
+      conditions.emplace_back(Condition(array, steps));
     }
     if (array.shape[array.axis] < steps.stop) {
       edit::Resize resize{id, std::vector<std::int64_t>(array.shape.size(), -1)};

@@ -102,8 +102,10 @@ upwell_code upwell_group_retain(const upwell_group* group, int64_t steps) {
 }
 
 upwell_code upwell_group_retain_along(const upwell_group* group, const char* dim, int64_t steps) {
-  return EditSteps(
-      group, [&](const GroupSteps& all, Transaction& to) { return all.Retain(steps, to); }, dim);
+  return Report({group}, [&]() -> Status {
+    UPWELL_LET(plan, group->cluster.PlanRetain(group->name, dim != nullptr ? dim : "", steps));
+    return group->cluster.Commit(plan);
+  });
 }
 
 upwell_code upwell_group_set_steps(const upwell_group* group, const char* dim) {

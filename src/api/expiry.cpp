@@ -5,6 +5,7 @@
 #include "api/dropping.h"
 #include "base/status.h"
 #include "log/catalog_rules.h"
+#include "log/cover.h"
 #include "log/declarations.h"
 #include "upwell/upwell.h"
 
@@ -57,6 +58,27 @@ Result<GroupSteps> Cluster::StepsOf(const std::string& group, const std::string&
   if (dim.empty() && steps->reference_.empty())
     steps->dim_is_declared_ = OrdersByTime(*this, steps->ordered_.front().spec);
   return steps;
+}
+
+Result<Transaction> Cluster::PlanRetain(const std::string& name, const std::string& dim,
+                                        std::int64_t steps) const {
+  Transaction transaction;
+  const auto present = StepsOf(name, dim);
+  if (present.ok()) {
+    UPWELL_TRY(present->Retain(steps, transaction));
+    return transaction;
+  }
+  UPWELL_LET(listing, List(name));
+  const auto group = listing.groups.find(listing.name);
+  if (group == listing.groups.end()) return present.status();
+  const Declarations declared = DeclarationsIn(group->second);
+  const bool awaits_members = GroupSteps::Of(listing, dim).code() == Code::kNotFound &&
+                              (!declared.members.empty() || !declared.cycle_members.empty());
+  const bool ends_window = steps == 0 && declared.retained_steps;
+  if (!awaits_members && !ends_window) return present.status();
+  const ListingTree tree(listing);
+  const std::string along = dim.empty() ? Cover(tree).StepsDimOf(listing.name) : dim;
+  return Transaction{.edits = {edit::RetainGroup{listing.reference, along, steps}}};
 }
 
 Result<Transaction> Cluster::PlanRetainCycles(const std::string& group, std::int64_t cycles) const {

@@ -77,9 +77,11 @@ Result<std::vector<std::string>> FreedBy(const Cluster& cluster, const Transacti
   for (const Edit& edit : transaction.edits) {
     if (const auto* drop = std::get_if<edit::Drop>(&edit)) {
       freed[drop->array].Add(drop->start, drop->stop);
-    } else if (const auto* keep = std::get_if<edit::Retain>(&edit); keep && keep->steps > 0) {
+    } else if (const auto* keep = std::get_if<edit::Retain>(&edit);
+               steps && keep && keep->steps > 0) {
       freed[keep->array].Add(0, std::max(steps->latest().value_or(-1) + 1 - keep->steps, 0L));
-    } else if (const auto* all = std::get_if<edit::RetainGroup>(&edit); all && all->steps > 0) {
+    } else if (const auto* all = std::get_if<edit::RetainGroup>(&edit);
+               steps && all && all->steps > 0) {
       UPWELL_LET(listing, cluster.List(all->group));
       freed = OutsideWindow(listing, *steps, all->steps);
     } else if (const auto* cycles = std::get_if<edit::RetainCycles>(&edit)) {
@@ -189,10 +191,10 @@ Status Retain(const Cluster& cluster, const Arguments& arguments) {
   if (flag == "cycles") {
     return CommitAndTell(cluster, arguments, cluster.PlanRetainCycles(arguments.at("name"), count));
   }
-  UPWELL_LET(steps, StepsOf(cluster, arguments));
-  Transaction transaction;
-  UPWELL_TRY(steps.Retain(count, transaction));
-  return CommitAndTell(cluster, arguments, transaction, &steps);
+  const auto steps = StepsOf(cluster, arguments);
+  if (arguments.at("name").empty()) return steps.status();
+  const auto plan = cluster.PlanRetain(arguments.at("name"), ValueOr(arguments, "dim"), count);
+  return CommitAndTell(cluster, arguments, plan, steps.ok() ? &*steps : nullptr);
 }
 
 }  // namespace

@@ -193,7 +193,7 @@ def test_a_dry_run_says_what_the_command_then_frees(cluster, words, dates):
     store = cluster.connect()
     for day in ("2027-01-05", "2027-01-06"):
         upwell.to_upwell(daily(day, 4), store.url(f"all/{day}"))
-    cluster.run("set-members", "all", "2027-*")
+    cluster.run("set-members", "all", "--members", "2027-*")
     cluster.run("set-cycles", "all", "%Y-%m-%d", "--steps", "4")
 
     def state():

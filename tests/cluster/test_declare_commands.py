@@ -94,3 +94,13 @@ def test_a_wrong_declaration_changes_nothing(cluster, words):
     before = info(cluster, "g")
     assert refusal(cluster, *words)
     assert info(cluster, "g") == before
+
+
+def test_a_window_may_be_set_before_its_members_come(cluster):
+    store = cluster.connect()
+    store.create_group("ens")
+    assert refusal(cluster, "retain", "ens", "--steps", "1")
+    cluster.run("set-members", "ens", "--members", "m*")
+    cluster.run("retain", "ens", "--steps", "1")
+    new_run(store, "ens/m0", 3)
+    assert store["ens/m0/sst"].dropped == [range(2)]

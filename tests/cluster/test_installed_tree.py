@@ -77,6 +77,7 @@ def test_a_window_spares_a_group_whose_other_dates_were_written_asynchronously(c
 
     for member in (series("m0", 0), series("m1", 0)):
         member.append({"time": 6 * np.arange(4), "sst": np.ones((4, 2))})
+    top.set_members("m*")
     top.retain(2)
     normals = series("normals", 4)
     run(program, "ensemble/normals/time", UPWELL_CLUSTER=cluster.address)
@@ -289,9 +290,16 @@ def test_a_c_append_dates_the_right_steps_or_none(cluster, prefix):
     store.create_array("clocks/mean", (1, 2, 2), "f8", dims=("time_daily", "y", "x"))
     run(program, "clocks", UPWELL_CLUSTER=cluster.address)
     assert (store["clocks/time"][:].tolist(), daily[0], daily.latest()) == ([6], 0.5, None)
-    with pytest.raises(AssertionError, match="times of their own"):
+    with pytest.raises(AssertionError, match="set_members"):
         run(program, "members", UPWELL_CLUSTER=cluster.address)
     assert store["members/ocean"].sizes == store["members/ice"].sizes == {"time": 0}
+    store["members"].set_members("*")
+    store["members/ocean/time"].attrs["units"] = "days since 2000-01-01"
+    with pytest.raises(AssertionError, match="write its time"):
+        run(program, "members", UPWELL_CLUSTER=cluster.address)
+    del store["members/ocean/time"].attrs["units"]
+    run(program, "members", UPWELL_CLUSTER=cluster.address)
+    assert store["members/ocean/time"][:].tolist() == store["members/ice/time"][:].tolist() == [6]
 
 
 @pytest.mark.parametrize("tls", ["off", "on"])

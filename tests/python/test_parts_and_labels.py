@@ -127,20 +127,18 @@ def test_a_planned_restart_spares_a_late_variable_that_is_published_meanwhile(st
 
 
 @pytest.mark.parametrize("goes_on", ["ticket", "append", "resize"])
-def test_a_step_that_a_restart_has_emptied_is_not_published_without_a_time(store, name, goes_on):
+def test_a_restart_that_is_only_prepared_empties_nothing(store, name, goes_on):
     run = new_run(store, name, [0, 6])
     run.unpublish(1)
     run["sst"][1] = 7
     with store.prepare() as part:
         part.resize(run, time={"time": [3]})
-    for publisher in (run, run["sst"]):
-        with pytest.raises(ValueError, match="restart"):
-            publisher.publish(1)
-    assert run.latest() == 0
+    assert (run.latest(), run["time"][1], run["sst"][1, 0]) == (0, 6, 7)
     if goes_on == "append":
         add(run, 3)
     else:
         store.commit([part.ticket]) if goes_on == "ticket" else run.resize(time={"time": [3]})
+        assert np.isnan(run["sst"][1]).all()
         run["sst"][1] = 3
         run.publish(1)
     assert (run.latest(), run["time"][:].tolist(), run["sst"][1, 0]) == (1, [0, 3], 3)

@@ -151,8 +151,7 @@ def test_a_variable_that_is_ordered_otherwise_is_emptied_by_a_second_try(store, 
     with pytest.raises(IndexError), store.transaction() as change:
         change.resize(run, time={"time": [3]})
         change.publish(run["sst"], 99)
-    assert np.isnan(run["time"][1])
-    series[:, 1] = 1  # As if the first try had ended before it came to this array.
+    assert (run["time"][1], run["sst"][1, 0], series[0, 1]) == (6, 1, 1)
     run.resize(time={"time": [3]})
     np.testing.assert_array_equal(series[0], [1, NAN])
     with pytest.raises(upwell.Dropped):
