@@ -30,6 +30,8 @@ COAST = np.tri(128, 256, dtype="f4").cumsum(axis=1)
 # From 0.4.0 on, there is also a run with a window and a restart. Its cells keep this many bits,
 # which is all that they have, so their blocks hold differences.
 KEEP_BITS = 12
+ESCAPED_BYTE = r"\x{:02x}"
+PUTS_AT_ONCE = 100  # etcd takes 128 in a transaction.
 
 
 def cells_at(stage):
@@ -87,7 +89,27 @@ def write_archived_part(cluster, connection):
     return arrays
 
 
-def run_until_crash(cluster):
+def admin_flags(cluster):
+    return ["--credentials", cluster.dir / "credentials/admin"]
+
+
+def write_until_crash(cluster):
+    admin = admin_flags(cluster)
+    connection = cluster.connect(credentials=admin[1])
+    arrays = write_archived_part(cluster, connection)
+    for array in arrays:
+        cluster.run("evict", "--tier=memory", *admin)
+        cluster.run("warm", array.name, "--time=2:", "--tier=disk", *admin)
+    time.sleep(5)  # The disk caches save their listings every two seconds.
+    archived = set((cluster.dir / "archive/shards").rglob("*"))
+    for array in arrays:
+        array[3:5, 14:18, 30:34] = cells_at("crash")[3:5, 14:18, 30:34]
+    connection.create_array("coast", COAST.shape, "f4", chunks=(64, 128))[:] = COAST
+    time.sleep(1)
+    assert set((cluster.dir / "archive/shards").rglob("*")) <= archived, "not only in the journals"
+
+
+def run_until_crash(cluster, write):
     # The log keeps the nodes' addresses, and whoever opens it calls them for a moment. So they
     # move first to loopback addresses that nothing else uses.
     cluster.kill(*NODES)
@@ -100,22 +122,8 @@ def run_until_crash(cluster):
             flags = [f"--id={number}", f"--dir=node-{number}", f"--listen={address}", "--http=off"]
             command = [BINARY, "node", "--config=upwell.toml", *flags]
             nodes.append(subprocess.Popen(command, cwd=cluster.dir))
-        admin = ["--credentials", cluster.dir / "credentials/admin"]
-        cluster.run("status", "--wait=1min", *admin)
-        connection = cluster.connect(credentials=admin[1])
-        arrays = write_archived_part(cluster, connection)
-        for array in arrays:
-            cluster.run("evict", "--tier=memory", *admin)
-            cluster.run("warm", array.name, "--time=2:", "--tier=disk", *admin)
-        time.sleep(5)  # The disk caches save their listings every two seconds.
-        archived = set((cluster.dir / "archive/shards").rglob("*"))
-        for array in arrays:
-            array[3:5, 14:18, 30:34] = cells_at("crash")[3:5, 14:18, 30:34]
-        connection.create_array("coast", COAST.shape, "f4", chunks=(64, 128))[:] = COAST
-        time.sleep(1)
-        assert set((cluster.dir / "archive/shards").rglob("*")) <= archived, (
-            "not only in the journals"
-        )
+        cluster.run("status", "--wait=1min", *admin_flags(cluster))
+        write(cluster)
     finally:
         for node in nodes:
             node.kill()
@@ -128,19 +136,20 @@ def anonymous(entry):
     return entry
 
 
-def make(path):
+def make(path, write, others=()):
+    """`write(cluster)` stores the data, and may leave `others` in the cluster's directory."""
     with tempfile.TemporaryDirectory(dir="/tmp") as directory:
         cluster = LocalCluster(directory)
         try:
             cluster.up(**SETTINGS, checkpoint_interval="1h", write_window="2s")
-            run_until_crash(cluster)
+            run_until_crash(cluster, write)
             found = json.loads(cluster.etcdctl("get", "--prefix", "upwell/", "-w=json"))["kvs"]
         finally:
             cluster.down()
         keys = {base64.b64decode(one["key"]).decode(): one["value"] for one in found}
         (cluster.dir / "etcd.json").write_text(json.dumps(keys))
         with tarfile.open(path, "w:xz") as bundle:
-            for name in [*NODES, "archive", "etcd.json"]:
+            for name in [*NODES, "archive", "etcd.json", *others]:
                 bundle.add(cluster.dir / name, name, filter=anonymous)
 
 
@@ -151,10 +160,16 @@ def unpack(path, cluster):
         shutil.rmtree(cluster.dir / name)
     subprocess.run(["tar", "-xf", path, "--no-same-owner", "-C", cluster.dir], check=True)
     cluster.etcdctl("del", "--prefix", "upwell/")
-    for key, value in json.loads((cluster.dir / "etcd.json").read_text()).items():
-        cluster.etcdctl("put", key, input=base64.b64decode(value))
+    puts = [
+        f'put {key} "{"".join(map(ESCAPED_BYTE.format, base64.b64decode(value)))}"\n'
+        for key, value in json.loads((cluster.dir / "etcd.json").read_text()).items()
+    ]
+    for first in range(0, len(puts), PUTS_AT_ONCE):  # With no conditions, and nothing for "else".
+        cluster.etcdctl(
+            "txn", input=f"\n{''.join(puts[first : first + PUTS_AT_ONCE])}\n\n".encode()
+        )
     cluster.down()
 
 
 if __name__ == "__main__":
-    make(Path(sys.argv[1]))
+    make(Path(sys.argv[1]), write_until_crash)
