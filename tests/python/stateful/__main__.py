@@ -1,6 +1,6 @@
 """Runs many fresh sequences, one for each seed, and shrinks one finding of each kind.
 
-PYTHONPATH=tests/python .venv/bin/python -m stateful FIRST_SEED COUNT --workers 4
+PYTHONPATH=tests/python .venv/bin/python -m stateful SUITE FIRST_SEED COUNT --workers 4
 """
 
 import argparse
@@ -11,70 +11,39 @@ import queue
 import sys
 import tempfile
 import time
-import traceback
 import warnings
-from random import Random
 
 import upwell
-from stateful import operations
-from stateful.c_client import CClient
-from stateful.model import Finding
-from stateful.world import World
+from stateful import cells
+from stateful.declared import world as declared
+from stateful.playing import play, shrink
 
 PROGRESS_EVERY_S = 60
+SUITES = {"cells": cells, "declared": declared}
 
 
-def sequence(seed):
-    """Pairs of an operation and the seed of its own draws, so that any can be left out."""
-    random = Random(seed)
-    weights = operations.weights(random.sample(operations.THEMES, 2))
-    names = random.choices(list(weights), list(weights.values()), k=operations.STEPS)
-    return [(name, random.getrandbits(32)) for name in names]
-
-
-def play(steps, *place):
-    """Gives the world as it ended, and its finding or None."""
-    world = World(*place)
-    with world.cleanup:
-        try:
-            for name, seed in steps:
-                operations.perform(world, name, Random(seed))
-        except Finding as finding:
-            return world, finding
-        except Exception as error:
-            return world, Finding(f"{type(error).__name__} in {name}", traceback.format_exc())
-    return world, None
-
-
-def shrink(steps, world, finding, *place):
-    for index in reversed(range(len(steps))):
-        fewer = steps[:index] + steps[index + 1 :]
-        other_world, other = play(fewer, *place)
-        if other and other.kind == finding.kind:
-            steps, world, finding = fewer, other_world, other
-    return world, finding
-
-
-def work(seeds, address, options, shrunk, results):
+def work(seeds, address, prepared, options, shrunk, results):
     warnings.simplefilter("ignore")
-    with tempfile.TemporaryDirectory() as scratch:
-        place = upwell.connect(address), CClient(address), scratch
+    suite = SUITES[options.suite]
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        suite.worlds(address, scratch, prepared) as new_world,
+    ):
         for seed in seeds:
             if options.minutes and time.time() > options.began + 60 * options.minutes:
                 break
-            steps = [step for step in sequence(seed) if step[0] not in options.without]
-            world, finding = play(steps, *place)
-            outcomes, report = world.outcomes, None
-            if finding and shrunk.setdefault(finding.kind, seed) == seed:
-                if options.shrink:
-                    world, finding = shrink(steps, world, finding, *place)
-                lines = [f"seed {seed}: {finding.kind}", *world.story, f"=> {finding.detail}"]
-                report = "\n    ".join(lines).replace(f"{world.root}/", "")
-            results.put((seed, finding and finding.kind, report, outcomes))
+            steps = suite.sequence(world := new_world(), seed)
+            played = play(suite, world, (step for step in steps if step[0] not in options.without))
+            kind, report = played.finding and played.finding.kind, None
+            if kind and shrunk.setdefault(kind, seed) == seed:
+                shortest = shrink(suite, new_world, played) if options.shrink else played
+                report = shortest.report(seed)
+            results.put((seed, kind, report, world.outcomes))
 
 
 def main():
     parser = argparse.ArgumentParser(prog="stateful", description=__doc__)
+    parser.add_argument("suite", choices=SUITES)
     parser.add_argument("first", type=int, help="the first seed")
     parser.add_argument("count", type=int, nargs="?", default=1)
     parser.add_argument("--workers", type=int, default=1, help="processes, which share one cluster")
@@ -95,8 +64,13 @@ def main():
         return time.time()
 
     os.environ.setdefault("GOMAXPROCS", "1")  # With more, etcd takes half as much processor again.
-    with multiprocessing.Manager() as manager, upwell.local_cluster(nodes=2, shards=4) as cluster:
-        shared = cluster.address, options, manager.dict(), (results := manager.Queue())
+    with (
+        multiprocessing.Manager() as manager,
+        tempfile.TemporaryDirectory() as scratch,
+        upwell.local_cluster(nodes=2, shards=4) as cluster,
+    ):
+        prepared = SUITES[options.suite].prepare(cluster, scratch)
+        shared = cluster.address, prepared, options, manager.dict(), (results := manager.Queue())
         workers = [
             multiprocessing.Process(target=work, args=(seeds[index :: options.workers], *shared))
             for index in range(options.workers)

@@ -1,0 +1,237 @@
+"""A catalog, and what the rules make of it. Sets of steps are integers, with a bit for each."""
+
+import functools
+import operator
+import re
+from fnmatch import fnmatchcase
+from typing import NamedTuple
+
+DIMS = ("time", "step")
+FIELDS = {"Y": r"\d{4}", "m": r"\d\d", "d": r"\d\d", "H": r"\d\d", "n": r"\d+"}
+
+
+def first(count):
+    return (1 << max(count, 0)) - 1
+
+
+def listed(steps):
+    return [step for step in range(steps.bit_length()) if steps >> step & 1]
+
+
+def common(sets):
+    sets = list(sets)
+    return functools.reduce(operator.and_, sets) if sets else 0
+
+
+def parent(path):
+    return path.rpartition("/")[0]
+
+
+def last(path):
+    return path.rpartition("/")[2]
+
+
+def within(path, group):
+    return path == group or path.startswith(group + "/")
+
+
+def ancestors(path):
+    """The nearest first."""
+    while path := parent(path):
+        yield path
+
+
+@functools.cache
+def fits(below, pattern):
+    parts, patterns = below.split("/"), pattern.split("/")
+    return len(parts) == len(patterns) and all(
+        fnmatchcase(part, one) and (part[0] != "." or one[0] == ".")
+        for part, one in zip(parts, patterns, strict=True)
+    )
+
+
+@functools.cache
+def order_in(name, form):
+    """What a cycle's name says, or None if it is no cycle's."""
+    pattern = re.sub("%(.)", lambda field: f"(?P<{field[1]}>{FIELDS[field[1]]})", re.escape(form))
+    match = re.fullmatch(pattern, name)
+    return match and tuple(int(match[field]) for field in FIELDS if f"%{field}" in form)
+
+
+class Array(NamedTuple):
+    dim: str
+    length: int
+    is_label: bool
+    published: int = 0
+    withdrawn: int = 0
+    dropped: int = 0
+    written: int = 0
+    stale: int = 0  # Withdrawn, and not written since.
+    late: bool = False
+    window: int | None = None  # Its own. Zero keeps all.
+    restored: bool = False
+
+
+class Cycles(NamedTuple):
+    form: str
+    steps: int | None
+    members: tuple
+    count: int
+
+
+class Group(NamedTuple):
+    steps: str | None = None
+    members: tuple = ()
+    window: int | None = None  # Zero keeps all.
+    window_dim: str | None = None
+    cycles: Cycles | None = None
+    kept_cycles: int | None = None
+    finished: bool = False  # By `finish`.
+    restored: bool = False
+    own_dims: frozenset = frozenset()  # It holds these, though it has no coordinate.
+
+
+class Catalog:
+    """Both tables go by path."""
+
+    def __init__(self, groups=(), arrays=()):
+        self.groups, self.arrays = dict(groups), dict(arrays)
+
+    def __contains__(self, path):
+        return path in self.groups or path in self.arrays
+
+    # Rule 1: runs.
+
+    def holder_above(self, path, dim):
+        for group in ancestors(path):
+            if f"{group}/{dim}" in self.arrays or dim in self.groups[group].own_dims:
+                return group
+        return None
+
+    def holder(self, path):
+        """The group that has the array's dimension."""
+        return self.holder_above(path, self.arrays[path].dim) or parent(path)
+
+    def below(self, group, dim):
+        start = group + "/"
+        return [p for p, one in self.arrays.items() if one.dim == dim and p.startswith(start)]
+
+    def run(self, holder, dim):
+        return [path for path in self.below(holder, dim) if self.holder(path) == holder]
+
+    def runs(self, paths):
+        """Those arrays, by their holders."""
+        found = {}
+        for path in paths:
+            found.setdefault(self.holder(path), []).append(path)
+        return found
+
+    # Rule 2: the dimension of steps.
+
+    def dim(self, group):
+        if declared := self.groups[group].steps:
+            return declared
+        dims = {self.dim(member) for member in self.members(group)}
+        return dims.pop() if len(dims) == 1 and not self.own(group, "time") else "time"
+
+    # Rule 3: what a group's calls cover, and windows.
+
+    def matches(self, group, patterns):
+        start = group + "/"
+        inner = [path for path in self.groups if path.startswith(start)] if patterns else ()
+        return [p for p in inner if any(fits(p[len(start) :], one) for one in patterns)]
+
+    def members(self, group):
+        rule = self.rule_of(group)
+        return self.matches(group, self.groups[group].members + (rule.members if rule else ()))
+
+    def lacks_members(self, group):
+        rule = self.rule_of(group)
+        return bool(rule) and len(self.matches(group, rule.members)) < rule.count
+
+    def own(self, group, dim):
+        return [p for p in self.below(group, dim) if group in (parent(p), self.holder(p))]
+
+    def cover(self, group, dim):
+        return set(self.own(group, dim)).union(*(self.cover(m, dim) for m in self.members(group)))
+
+    def deciding(self, paths):
+        """The variables that say whether a step is whole. Late ones do only where all are late."""
+        found = []
+        for run in self.runs(p for p in paths if not self.arrays[p].is_label).values():
+            found += [path for path in run if not self.arrays[path].late] or run
+        return found
+
+    def whole_steps(self, paths):
+        return common(self.arrays[path].published for path in self.deciding(paths))
+
+    def windows(self):
+        """By the array or group that declared it: its steps, and the arrays that have it."""
+        found, covers = {}, {}
+        for path, array in self.arrays.items():
+            if array.window is not None:
+                found[path] = array.window, [path]
+            elif not array.is_label:
+                owner = next((g for g in ancestors(path) if self.groups[g].window is not None), "")
+                if owner and "/." not in path[len(owner) :]:
+                    group = self.groups[owner]
+                    if owner not in covers:
+                        covers[owner] = self.cover(owner, group.window_dim)
+                    if path in covers[owner]:
+                        found.setdefault(owner, (group.window, []))[1].append(path)
+        return {owner: window for owner, window in found.items() if window[0]}
+
+    def behind(self, owner, steps, paths):
+        """The steps that a window has left behind."""
+        if owner in self.groups and self.lacks_members(owner):
+            return 0
+        return first(self.whole_steps(paths).bit_length() - steps)
+
+    # Rule 4: which children are cycles.
+
+    def rule_of(self, path):
+        """The rule that makes it a cycle, or None."""
+        rule = self.groups[parent(path)].cycles if "/" in path else None
+        return rule if rule and order_in(last(path), rule.form) else None
+
+    def cycles(self, group):
+        """Oldest first."""
+        form = self.groups[group].cycles.form
+        children = [path for path in (*self.groups, *self.arrays) if parent(path) == group]
+        return sorted(filter(self.rule_of, children), key=lambda p: order_in(last(p), form))
+
+    # Rule 5: which of them are finished, and which expire.
+
+    def is_finished(self, cycle):
+        rule = self.rule_of(cycle)
+        if cycle in self.arrays:
+            return bool(rule.steps) and self.arrays[cycle].published.bit_count() >= rule.steps
+        if self.groups[cycle].finished or not rule.steps:
+            return self.groups[cycle].finished
+
+        def is_done(paths):
+            return self.whole_steps(paths).bit_count() >= rule.steps
+
+        def done(members):
+            return [is_done(self.cover(member, self.dim(member))) for member in members]
+
+        own = self.deciding(self.own(cycle, self.dim(cycle)))
+        return (
+            (is_done(own) if own else rule.count > 0)
+            and sum(done(self.matches(cycle, rule.members))) >= rule.count
+            and all(done(self.matches(cycle, self.groups[cycle].members)))
+        )
+
+    def node(self, path):
+        return self.groups.get(path) or self.arrays[path]
+
+    def counted_cycles(self, group):
+        return [c for c in self.cycles(group) if self.is_finished(c) and not self.node(c).restored]
+
+    def expired_cycles(self, group):
+        kept, cycles = self.groups[group].kept_cycles, self.cycles(group)
+        if len(counted := self.counted_cycles(group)) < kept:
+            return []
+        restored = [path for path in (*self.groups, *self.arrays) if self.node(path).restored]
+        older = cycles[: cycles.index(counted[-kept])]
+        return [cycle for cycle in older if not any(within(path, cycle) for path in restored)]
