@@ -20,3 +20,8 @@ foreach(layer IN LISTS UPWELL_LAYERS)
     include(unit/${layer}/extra.cmake OPTIONAL)
   endif()
 endforeach()
+
+# The log with no cluster around it, for long runs of the model of declared datasets.
+add_executable(log_driver python/stateful/declared/log_driver.cpp)
+target_include_directories(log_driver PRIVATE .)
+target_link_libraries(log_driver upwell_api upwell_node GTest::gtest nlohmann_json::nlohmann_json)

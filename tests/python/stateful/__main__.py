@@ -5,6 +5,7 @@ PYTHONPATH=tests/python .venv/bin/python -m stateful SUITE FIRST_SEED COUNT --wo
 
 import argparse
 import collections
+import contextlib
 import multiprocessing
 import os
 import queue
@@ -15,28 +16,28 @@ import warnings
 
 import upwell
 from stateful import cells
-from stateful.declared import world as declared
+from stateful.declared import bare_log, on_cluster
 from stateful.playing import play, shrink
 
 PROGRESS_EVERY_S = 60
-SUITES = {"cells": cells, "declared": declared}
+SUITES = {"cells": cells, "declared": on_cluster, "log": bare_log}
 
 
-def work(seeds, address, prepared, options, shrunk, results):
+def work(seeds, prepared, options, shrunk, results):
     warnings.simplefilter("ignore")
     suite = SUITES[options.suite]
     with (
         tempfile.TemporaryDirectory() as scratch,
-        suite.worlds(address, scratch, prepared) as new_world,
+        suite.worlds(scratch, *prepared) as new_world,
     ):
         for seed in seeds:
             if options.minutes and time.time() > options.began + 60 * options.minutes:
                 break
-            steps = suite.sequence(world := new_world(), seed)
-            played = play(suite, world, (step for step in steps if step[0] not in options.without))
+            steps = (world := new_world()).sequence(seed)
+            played = play(world, (step for step in steps if step[0] not in options.without))
             kind, report = played.finding and played.finding.kind, None
             if kind and shrunk.setdefault(kind, seed) == seed:
-                shortest = shrink(suite, new_world, played) if options.shrink else played
+                shortest = shrink(new_world, played) if options.shrink else played
                 report = shortest.report(seed)
             results.put((seed, kind, report, world.outcomes))
 
@@ -64,13 +65,12 @@ def main():
         return time.time()
 
     os.environ.setdefault("GOMAXPROCS", "1")  # With more, etcd takes half as much processor again.
-    with (
-        multiprocessing.Manager() as manager,
-        tempfile.TemporaryDirectory() as scratch,
-        upwell.local_cluster(nodes=2, shards=4) as cluster,
-    ):
-        prepared = SUITES[options.suite].prepare(cluster, scratch)
-        shared = cluster.address, prepared, options, manager.dict(), (results := manager.Queue())
+    with multiprocessing.Manager() as manager, contextlib.ExitStack() as stack:
+        prepared = ()
+        if prepare := getattr(SUITES[options.suite], "prepare", None):
+            scratch = stack.enter_context(tempfile.TemporaryDirectory())
+            prepared = prepare(stack.enter_context(upwell.local_cluster(2, shards=4)), scratch)
+        shared = prepared, options, manager.dict(), (results := manager.Queue())
         workers = [
             multiprocessing.Process(target=work, args=(seeds[index :: options.workers], *shared))
             for index in range(options.workers)

@@ -1,4 +1,4 @@
-"""The sequences that test cells and their labels, in the form that `playing` asks for."""
+"""The suite that tests cells and their labels, through Python, xarray, C and the commands."""
 
 import contextlib
 from random import Random
@@ -9,24 +9,24 @@ from stateful.c_client import CClient
 from stateful.world import World
 
 
+class CellsWorld(World):
+    def sequence(self, seed):
+        """Pairs of an operation and the seed of its own draws, so that any can be left out."""
+        random = Random(seed)
+        weights = operations.weights(random.sample(operations.THEMES, 2))
+        names = random.choices(list(weights), list(weights.values()), k=operations.STEPS)
+        return [(name, random.getrandbits(32)) for name in names]
+
+    def perform(self, step):
+        operations.perform(self, step[0], Random(step[1]))
+
+
 def prepare(cluster, scratch):
-    return None
+    return [cluster.address]
 
 
 @contextlib.contextmanager
-def worlds(address, scratch, prepared):
+def worlds(scratch, address):
     cluster = upwell.connect(address)
     with contextlib.closing(CClient(address)) as c_client:
-        yield lambda: World(cluster, c_client, scratch)
-
-
-def sequence(world, seed):
-    """Pairs of an operation and the seed of its own draws, so that any can be left out."""
-    random = Random(seed)
-    weights = operations.weights(random.sample(operations.THEMES, 2))
-    names = random.choices(list(weights), list(weights.values()), k=operations.STEPS)
-    return [(name, random.getrandbits(32)) for name in names]
-
-
-def perform(world, step):
-    operations.perform(world, step[0], Random(step[1]))
+        yield lambda: CellsWorld(cluster, c_client, scratch)

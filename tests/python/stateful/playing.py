@@ -1,7 +1,8 @@
-"""Plays and shrinks the sequences of a suite, which is `cells` or `declared.world`.
+"""Plays and shrinks sequences.
 
-A suite's `prepare` is called once for a cluster, and its `worlds` once in each process. That gives
-a function that makes a world, in which `sequence` draws steps and `perform` takes them.
+A suite is a module. Its `prepare`, if it needs a cluster, is called once. Its `worlds` is called in
+each process, with a directory and what `prepare` gave, and gives a function that makes a world.
+A world draws steps with `sequence`, and takes them with `perform`.
 """
 
 import traceback
@@ -22,14 +23,14 @@ class Played:
         return text.replace(f"{self.world.root}/", "")
 
 
-def play(suite, world, steps):
+def play(world, steps):
     """Until the first finding."""
     played = Played(world, [])
     with world.cleanup:
         try:
             for step in steps:
                 played.steps.append(step)
-                suite.perform(world, step)
+                world.perform(step)
         except Finding as finding:
             played.finding = finding
         except Exception as error:
@@ -37,9 +38,9 @@ def play(suite, world, steps):
     return played
 
 
-def shrink(suite, new_world, played):
+def shrink(new_world, played):
     for index in reversed(range(len(played.steps))):
-        other = play(suite, new_world(), played.steps[:index] + played.steps[index + 1 :])
+        other = play(new_world(), played.steps[:index] + played.steps[index + 1 :])
         if other.finding and other.finding.kind == played.finding.kind:
             played = other
     return played

@@ -106,7 +106,8 @@ class Commit(Catalog):
     # Declarations.
 
     def _group(self, path):
-        need(path in self.groups, "there is no such group")
+        if path not in self.groups:
+            raise NotModelled("there is no such group")
         return self.groups[path]
 
     def set_steps(self, path, dim):
@@ -148,11 +149,13 @@ class Commit(Catalog):
     # Steps. Each of these takes a group or an array.
 
     def _covered(self, path):
-        need(path in self, "there is no such name")
         if path in self.arrays:
             return [path]
+        self._group(path)
         covered = self.cover(path, self.dim(path))
-        need(covered, "it has no run and no members", "set_members", "steps=")
+        has_inner_runs = any(within(parent(parent(one)), path) for one in self.arrays)
+        remedies = ("set_members", "steps=") if has_inner_runs and not self.declares_members(path) else ()
+        need(covered, "it has no run and no members", *remedies)
         return sorted(covered)
 
     def _followers(self, path):
@@ -206,8 +209,7 @@ class Commit(Catalog):
         return 1 << step
 
     def write(self, path, step):
-        need(path in self.arrays, "there is no such array")
-        if self.arrays[path].dropped >> step & 1:
+        if path not in self.arrays or self.arrays[path].dropped >> step & 1:
             raise NotModelled("a restart may write behind the window")
         self._write(path, self._step([path], step))
 
@@ -243,7 +245,7 @@ class Commit(Catalog):
 
     def latest(self, path):
         self._group(path)
-        has_members = self.groups[path].members or self.rule_of(path)
+        has_members = self.declares_members(path)
         in_inner_groups = [one for one in self.arrays if within(parent(parent(one)), path)]
         if not self.cover(path, self.dim(path)) and (has_members or not in_inner_groups):
             raise NotModelled("it may still be in the making")

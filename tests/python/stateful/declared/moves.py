@@ -219,7 +219,7 @@ def change_cycles(draw):
     yield draw.choice(
         [_declare_cycles(draw, path, form), ("retain_cycles", path, draw.choice([1, 2, 3, None]))]
         * 5
-        + [("set_cycles", path, None)]
+        + [("set_cycles", path, None, None, (), None)]
     )
 
 

@@ -141,9 +141,13 @@ class Catalog:
         inner = [path for path in self.groups if path.startswith(start)] if patterns else ()
         return [p for p in inner if any(fits(p[len(start) :], one) for one in patterns)]
 
-    def members(self, group):
+    def declares_members(self, group):
+        """Gives the patterns."""
         rule = self.rule_of(group)
-        return self.matches(group, self.groups[group].members + (rule.members if rule else ()))
+        return self.groups[group].members + (rule.members if rule else ())
+
+    def members(self, group):
+        return self.matches(group, self.declares_members(group))
 
     def lacks_members(self, group):
         rule = self.rule_of(group)

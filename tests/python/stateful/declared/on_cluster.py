@@ -1,18 +1,25 @@
-"""Makes the calls of `model.Commit` on a cluster, under the same names."""
+"""The suite that makes its calls through Python on a cluster, with restores and a second user."""
 
+import contextlib
 import subprocess
+from pathlib import Path
 
 import numpy as np
 
 import upwell
 from stateful.declared.model import Commit
-from stateful.declared.rules import DIMS, last
+from stateful.declared.rules import DIMS, Catalog, first, last
+from stateful.declared.world import RIGHTS, Facts, Refusal, World
+from stateful.model import Finding
 from upwell._commit import commit
 from upwell._local import NATIVE_COMMAND
 from upwell._spec import make_spec
 
 WIDTH = 2
 HOURS_PER_STEP = 6
+LIBRARY_SEEDS = range(-8, 0)
+REFUSALS = (upwell.Error, ValueError, IndexError)
+NO_REFUSALS = (upwell.OutcomeUnknown, upwell.DataLoss, upwell.StorageError, upwell.Unavailable)
 OPTIONS = ["chunks", "order", "partition", "fill_value", "codec", "keep_bits"]
 
 
@@ -40,7 +47,7 @@ def values(array, steps):
 
 
 class Client:
-    """`catalog` is the model's, from before the call."""
+    """Has the calls of `Commit`. `catalog` is the model's, from before the call."""
 
     def __init__(self, cluster, catalog, backup):
         self.cluster, self.catalog, self.backup = cluster, catalog, backup
@@ -109,3 +116,59 @@ class Client:
 
     def drop(self, path, start, stop):
         self._open(path).drop(**{self._dim(path): slice(start, stop)})
+
+
+def _steps(runs):
+    return sum(first(run.stop) - first(run.start) for run in runs)
+
+
+class Store:
+    def __init__(self, cluster, user=None, backup=None):
+        self.cluster, self.user, self.backup = cluster, user, backup
+
+    def call(self, catalog, name, arguments, is_restricted):
+        client = Client(self.user if is_restricted else self.cluster, catalog, self.backup)
+        try:
+            return getattr(client, name)(*arguments)
+        except NO_REFUSALS as error:
+            raise Finding("a call failed", repr(error)) from error
+        except REFUSALS as error:
+            raise Refusal(error) from error
+
+    def look(self, root):
+        listing = self.cluster._session.list(root)
+        return listing.groups, {
+            one.spec.name: Facts(
+                one.spec.shape[0], one.retained_steps or 0, one.late,
+                _steps(one.published), _steps(one.dropped),
+            )
+            for one in listing.arrays
+        }  # fmt: skip
+
+
+def prepare(cluster, scratch):
+    """Backs up what a few fixed sequences leave, for all others to restore from."""
+    library = Catalog()
+    for seed in LIBRARY_SEEDS:
+        world = World(Store(cluster), f"library{seed}")
+        for step in world.sequence(seed):
+            world.perform(step)
+        library.groups |= world.catalog.groups
+        library.arrays |= world.catalog.arrays
+    command(cluster, "backup", backup := Path(scratch, "backup"))
+    return cluster.address, library, backup
+
+
+@contextlib.contextmanager
+def worlds(scratch, address, library, backup):
+    cluster, root = upwell.connect(address), f"world-{Path(scratch).name}"
+    rights = [f"--{right}={root}/{path}" for path in RIGHTS for right in ("read", "write")]
+    command(cluster, "user", "add", root, "--out", Path(scratch, "user"), *rights)
+    store = Store(cluster, upwell.connect(address, credentials=Path(scratch, "user")), backup)
+
+    def new_world():
+        world = World(store, root, library, has_user=True)
+        world.cleanup.callback(cluster.delete, root)
+        return world
+
+    yield new_world
