@@ -90,12 +90,15 @@ class Commit(Catalog):
         return copied
 
     def rename(self, old, new):
-        need(old in self and not within(new, old), "there is no such name, or it would hold itself")
+        need(old in self, "there is no such name")
         if {last(old), last(new)} & set(DIMS) and last(old) != last(new):
             raise NotModelled("a coordinate becomes a variable")
-        self._make_room(new)
-        self.former |= {path: self.origin(was) for path, was in self._copy(self, old, new).items()}
+        need(new not in self, "the name is taken")
+        source, former = Catalog(self.groups, self.arrays), dict(self.former)
         self.delete(old)
+        self._make_room(new)
+        for path, was in self._copy(source, old, new).items():
+            self.former[path] = former.get(was, was)
 
     def restore(self, old, new):
         self._make_room(new)
@@ -137,12 +140,14 @@ class Commit(Catalog):
         self._group(path)
         need(self.rule_of(path), "it is no cycle", "set_cycles")
         self.change(path, finished=True)
-        self.counts_cycles = parent(path)
 
     def retain(self, path, steps):
         self._covered(path)
         if path in self.groups:
-            self.change(path, window_dim=self.dim(path))
+            group, dim = self.groups[path], self.dim(path)
+            if steps and group.window and group.window_dim != dim:
+                raise NotModelled("the arrays along the other dimension keep their window")
+            self.change(path, window_dim=dim)
         self.change(path, window=steps or 0)
         self.declarer = path
 
@@ -231,11 +236,10 @@ class Commit(Catalog):
 
     def drop(self, path, start, stop):
         """It may spare the steps at the end that an array has yet to write."""
-        self._step(covered := self._covered(path), stop - 1)
-        steps = first(stop) & ~first(start)
+        covered, steps = self._covered(path), first(stop) & ~first(start)
         variables = [one for one in covered if not self.arrays[one].is_label]
-        if not variables:
-            raise NotModelled("there are only labels")
+        if not variables or any(self.arrays[one].length < stop for one in covered):
+            raise NotModelled("there are only labels, or a member lacks the steps")
         for run in self.runs(variables).values():
             end = max(self.arrays[one].written.bit_length() for one in run)
             for one in run:

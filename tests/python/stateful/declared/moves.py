@@ -83,7 +83,7 @@ class Draws:
 
     def shared_length(self, group, dim):
         """That which a newcomer needs, as a rule."""
-        holder = self.catalog.holder_above(f"{group}/new", dim) or group
+        holder = self.catalog.holder_for(group, dim)
         lengths = [self.catalog.arrays[path].length for path in self.catalog.run(holder, dim)]
         return lengths[0] if lengths and self.chance(0.85) else self.randint(0, 4)
 

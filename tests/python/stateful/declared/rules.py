@@ -102,15 +102,20 @@ class Catalog:
 
     # Rule 1: runs.
 
-    def holder_above(self, path, dim):
-        for group in ancestors(path):
-            if f"{group}/{dim}" in self.arrays or dim in self.groups[group].own_dims:
-                return group
-        return None
+    def directly_in(self, group, dim):
+        return [path for path in self.below(group, dim) if parent(path) == group]
+
+    def holder_for(self, group, dim):
+        """The group that has the dimension of this one's arrays."""
+        for above in (group, *ancestors(group)):
+            if f"{above}/{dim}" in self.arrays:
+                return above
+            if dim in self.groups[above].own_dims:
+                return above if self.directly_in(above, dim) else group
+        return group
 
     def holder(self, path):
-        """The group that has the array's dimension."""
-        return self.holder_above(path, self.arrays[path].dim) or parent(path)
+        return self.holder_for(parent(path), self.arrays[path].dim)
 
     def below(self, group, dim):
         start = group + "/"
@@ -209,7 +214,8 @@ class Catalog:
     def is_finished(self, cycle):
         rule = self.rule_of(cycle)
         if cycle in self.arrays:
-            return bool(rule.steps) and self.arrays[cycle].published.bit_count() >= rule.steps
+            published = self.arrays[cycle].published.bit_count()
+            return bool(rule.steps) and published >= rule.steps and not rule.count
         if self.groups[cycle].finished or not rule.steps:
             return self.groups[cycle].finished
 

@@ -8,58 +8,50 @@ def _mark(now, group, dim):
     now.change(group, own_dims=now.groups[group].own_dims | {dim})
 
 
-def _former_holder(now, path):
-    """Where the group is now that had the array's dimension. None if either is new or gone."""
-    if not (origin := now.origin(path)):
-        return None
-    holder = now.before.holder(origin)
-    return next((group for group in now.groups if now.origin(group) == holder), None)
+def _settle_group(now, group, dim):
+    """Refuses it, or gives it a run of its own, if it cannot be in the run where it lies."""
+    before, holder, paths = now.before, now.holder_for(group, dim), now.directly_in(group, dim)
+    lengths = {now.arrays[path].length for path in paths}
+    need(len(lengths) == 1, "a group would have two lengths")
+    agrees = now.arrays[now.directly_in(holder, dim)[0]].length in lengths
+    former = None
+    if group not in now.former and before.directly_in(group, dim):
+        former = before.holder_for(group, dim)
+    if former and former != holder:
+        is_written = any(now.arrays[path].written for path in paths if path not in now.former)
+        has_coordinate = f"{holder}/{dim}" in now.arrays
+        if within(former, holder):
+            is_back = has_coordinate and dim in before.groups[holder].own_dims
+            if not agrees or (is_written and not is_back):
+                _mark(now, group, dim)
+            return
+        if has_coordinate and now.directly_in(former, dim) and before.dim(former) == dim:
+            need(not is_written, "a later inner coordinate would take written steps")
+    if not agrees:
+        need(former != holder and now.dim(holder) != dim, "a run would have two lengths")
+        _mark(now, group, dim)
 
 
 def _sort_into_runs(now, dim):
-    before = now.before
     for group in now.groups:
-        if f"{now.origin(group)}/{dim}" in before.arrays and f"{group}/{dim}" not in now.arrays:
+        had_coordinate = group not in now.former and f"{group}/{dim}" in now.before.arrays
+        if had_coordinate and f"{group}/{dim}" not in now.arrays:
             _mark(now, group, dim)
-    lengths = {}  # By holder.
-    paths = [path for path, array in now.arrays.items() if array.dim == dim]
-    for path in sorted(paths, key=lambda path: (path.count("/"), not now.arrays[path].is_label)):
-        array, group, holder = now.arrays[path], parent(path), now.holder(path)
-        if path not in now.former and (former := before.holder(path)) != holder:
-            run = [one for one in before.run(former, dim) if parent(one) == group]
-            has_cells = any(before.arrays[one].written for one in run)
-            if within(holder, former):  # A later inner coordinate.
-                need(not has_cells or before.dim(former) != dim, "it would take written steps")
-            elif has_cells or f"{holder}/{dim}" not in now.arrays:
-                holder = group
-            if holder != group and lengths.get(holder) != array.length:
-                holder = group
-            if holder != now.holder(path):
-                _mark(now, group, dim)
-        if lengths.setdefault(holder, array.length) != array.length:
-            need(holder != group and now.dim(holder) != dim, "a run would have two lengths")
-            need(all(one in now.former for one in now.own(group, dim)), "a group has two lengths")
-            need(lengths.setdefault(group, array.length) == array.length, "a group has two lengths")
-            _mark(now, group, dim)
+    for group in sorted({parent(path) for path, one in now.arrays.items() if one.dim == dim}):
+        _settle_group(now, group, dim)
 
 
-def _say_who_is_late(now):
-    before = now.before
-    for path, array in list(now.arrays.items()):
-        if array.is_label:
-            continue
-        holder = now.holder(path)
-        stays = path not in now.former and before.holder(path) == holder
-        if stays or holder in now.restored:
-            continue
-        if path in now.former and path in before.arrays and parent(path) not in now.former:
-            replaced = before.arrays[path]
-            window = replaced.window if array.window is None else array.window
-            now.change(path, late=replaced.late, window=window)
-        elif _former_holder(now, path) != holder:
-            run = [now.arrays[one] for one in now.run(holder, array.dim) if one not in now.former]
-            others = [one for one in run if not one.is_label]
-            now.change(path, late=any(one.published or one.withdrawn for one in others))
+def _admit_variable(now, path):
+    """Says whether a newcomer is late, and passes on the window of one that it replaces."""
+    before, array, origin, holder = now.before, now.arrays[path], now.origin(path), now.holder(path)
+    if path in before.arrays and parent(path) not in now.former:
+        replaced = before.arrays[path]
+        window = replaced.window if array.window is None else array.window
+        now.change(path, late=replaced.late, window=window)
+    elif holder not in now.restored and not (origin and before.holder(origin) == now.origin(holder)):
+        run = before.run(holder, array.dim) if holder not in now.former else ()
+        others = [before.arrays[one] for one in run if not before.arrays[one].is_label]
+        now.change(path, late=any(one.published or one.withdrawn for one in others))
 
 
 def _move_windows(now):
@@ -96,7 +88,9 @@ def settle(now):
     if now.former or len(now.arrays) != len(now.before.arrays):
         for dim in DIMS:
             _sort_into_runs(now, dim)
-        _say_who_is_late(now)
+        for path in now.former:
+            if path in now.arrays and not now.arrays[path].is_label:
+                _admit_variable(now, path)
     if now.publishers or now.declarer:
         _move_windows(now)
     _expire_cycles(now)
