@@ -40,7 +40,8 @@ class Commit(Catalog):
         self.former = {}  # For each path that is new: the one that it had, or None.
         self.restored = {}  # For each of those that comes from the library: its path there.
         self.publishers = set()  # Arrays that publish a step.
-        self.declarer = None  # The group or array that declares a window, members or cycles.
+        self.followers = set()  # Late ones in a group's `publish`, and those that a call drops.
+        self.declarer = None  # The group or array that declares a window or members.
         self.counts_cycles = None  # The group whose cycles are counted, though none is finished.
         self.may_drop = {}  # By array: steps that the call may drop or spare.
 
@@ -93,7 +94,7 @@ class Commit(Catalog):
         need(old in self, "there is no such name")
         if {last(old), last(new)} & set(DIMS) and last(old) != last(new):
             raise NotModelled("a coordinate becomes a variable")
-        need(new not in self, "the name is taken")
+        need(new != old, "the name is taken")
         source, former = Catalog(self.groups, self.arrays), dict(self.former)
         self.delete(old)
         self._make_room(new)
@@ -101,10 +102,17 @@ class Commit(Catalog):
             self.former[path] = former.get(was, was)
 
     def restore(self, old, new):
+        for path, array in self.library.arrays.items():
+            coordinate = within(path, old) and f"{self.library.holder(path)}/{array.dim}"
+            if coordinate and not (coordinate in self.library and within(coordinate, old)):
+                raise NotModelled("the labels above it decide")
         self._make_room(new)
         self.restored = self._copy(self.library, old, new)
         self.former |= dict.fromkeys(self.restored)
         self.change(new, restored=True)
+        is_under_window = any(self.groups[group].window is not None for group in ancestors(new))
+        if is_under_window and self.groups[new].window is None:
+            self.change(new, window=0)
 
     # Declarations.
 
@@ -129,7 +137,7 @@ class Commit(Catalog):
         count = count or (0 if has_wildcards else len(members))
         rule = form and Cycles(form, steps, members, count)
         self.change(path, cycles=rule, kept_cycles=rule and kept)
-        self.declarer = self.counts_cycles = path
+        self.counts_cycles = path
 
     def retain_cycles(self, path, count):
         need(self._group(path).cycles or not count, "it has declared no cycles", "set_cycles")
@@ -144,22 +152,27 @@ class Commit(Catalog):
     def retain(self, path, steps):
         self._covered(path)
         if path in self.groups:
-            group, dim = self.groups[path], self.dim(path)
-            if steps and group.window and group.window_dim != dim:
-                raise NotModelled("the arrays along the other dimension keep their window")
+            dim = self.dim(path)
+            expiring = [p for g, (_, paths) in self.windows().items() for p in paths if p != g]
+            if steps and any(within(p, path) and self.arrays[p].dim != dim for p in expiring):
+                raise NotModelled("the arrays along another dimension keep their window")
             self.change(path, window_dim=dim)
         self.change(path, window=steps or 0)
         self.declarer = path
 
     # Steps. Each of these takes a group or an array.
 
+    def _is_in_the_making(self, group):
+        """For one that covers nothing: whether that may be only because more is to come."""
+        inner = [path for path in self.arrays if within(parent(parent(path)), group)]
+        return self.declares_members(group) or all("/." in path[len(group) :] for path in inner)
+
     def _covered(self, path):
         if path in self.arrays:
             return [path]
         self._group(path)
         covered = self.cover(path, self.dim(path))
-        has_inner_runs = any(within(parent(parent(one)), path) for one in self.arrays)
-        remedies = ("set_members", "steps=") if has_inner_runs and not self.declares_members(path) else ()
+        remedies = () if self._is_in_the_making(path) else ("set_members", "steps=")
         need(covered, "it has no run and no members", *remedies)
         return sorted(covered)
 
@@ -219,10 +232,10 @@ class Commit(Catalog):
         self._write(path, self._step([path], step))
 
     def publish(self, path, step):
-        steps, followers = self._step(self._covered(path), step), self._followers(path)
+        steps, self.followers = self._step(self._covered(path), step), self._followers(path)
         for one in self._covered(path):
             array = self.arrays[one]
-            if one not in followers or steps & array.written & ~array.stale & ~array.dropped:
+            if one not in self.followers or steps & array.written & ~array.stale & ~array.dropped:
                 self._publish(one, steps)
 
     def unpublish(self, path, step):
@@ -240,6 +253,7 @@ class Commit(Catalog):
         variables = [one for one in covered if not self.arrays[one].is_label]
         if not variables or any(self.arrays[one].length < stop for one in covered):
             raise NotModelled("there are only labels, or a member lacks the steps")
+        self.followers = set(variables)
         for run in self.runs(variables).values():
             end = max(self.arrays[one].written.bit_length() for one in run)
             for one in run:
@@ -249,11 +263,12 @@ class Commit(Catalog):
 
     def latest(self, path):
         self._group(path)
-        has_members = self.declares_members(path)
-        in_inner_groups = [one for one in self.arrays if within(parent(parent(one)), path)]
-        if not self.cover(path, self.dim(path)) and (has_members or not in_inner_groups):
+        if not self.cover(path, dim := self.dim(path)) and self._is_in_the_making(path):
             raise NotModelled("it may still be in the making")
-        if not self.deciding(covered := self._covered(path)):
+        covered = self._covered(path)
+        if not (variables := [one for one in covered if not self.arrays[one].is_label]):
             raise NotModelled("there are only labels")
-        steps = 0 if self.lacks_members(path) else self.whole_steps(covered)
+        begun = [g for g in self.groups if within(g, path) and self.cover(g, dim) & {*variables}]
+        lacks_members = any(self.lacks_members(group, dim) for group in begun)
+        steps = 0 if lacks_members else self.whole_steps(covered)
         return steps.bit_length() - 1 if steps else None

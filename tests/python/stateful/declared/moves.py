@@ -341,7 +341,7 @@ def latest(draw):
 def rename_group(draw):
     path = draw.group()
     near = parent(path) if draw.chance(0.5) else draw.group()
-    yield "rename", path, draw.name_in(near)
+    yield "rename", path, draw.name_in(parent(path) if near == path else near)
 
 
 @move(1, "names", "variables")

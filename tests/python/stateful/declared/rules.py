@@ -82,6 +82,8 @@ class Cycles(NamedTuple):
 class Group(NamedTuple):
     steps: str | None = None
     members: tuple = ()
+    cycle_members: tuple = ()  # From its rule. It keeps them if it is renamed to no cycle.
+    member_count: int = 0
     window: int | None = None  # Zero keeps all.
     window_dim: str | None = None
     cycles: Cycles | None = None
@@ -134,10 +136,14 @@ class Catalog:
     # Rule 2: the dimension of steps.
 
     def dim(self, group):
-        if declared := self.groups[group].steps:
-            return declared
-        dims = {self.dim(member) for member in self.members(group)}
-        return dims.pop() if len(dims) == 1 and not self.own(group, "time") else "time"
+        return self._said_dim(group) or "time"
+
+    def _said_dim(self, group):
+        """None for a group that is still empty, so that it does not outvote other members."""
+        if self.groups[group].steps or self.directly_in(group, "time"):
+            return self.groups[group].steps or "time"
+        dims = {self._said_dim(member) for member in self.members(group)} - {None}
+        return "time" if len(dims) > 1 else next(iter(dims), None)
 
     # Rule 3: what a group's calls cover, and windows.
 
@@ -148,15 +154,19 @@ class Catalog:
 
     def declares_members(self, group):
         """Gives the patterns."""
-        rule = self.rule_of(group)
-        return self.groups[group].members + (rule.members if rule else ())
+        return self.groups[group].members + self.groups[group].cycle_members
 
     def members(self, group):
         return self.matches(group, self.declares_members(group))
 
-    def lacks_members(self, group):
-        rule = self.rule_of(group)
-        return bool(rule) and len(self.matches(group, rule.members)) < rule.count
+    def has_variables(self, group, dim):
+        return any(not self.arrays[path].is_label for path in self.cover(group, dim))
+
+    def lacks_members(self, path, dim):
+        """Whether it is a cycle with fewer than were declared."""
+        group = self.groups[path]
+        members = self.matches(path, group.cycle_members)
+        return sum(self.has_variables(member, dim) for member in members) < group.member_count
 
     def own(self, group, dim):
         return [p for p in self.below(group, dim) if group in (parent(p), self.holder(p))]
@@ -192,7 +202,7 @@ class Catalog:
 
     def behind(self, owner, steps, paths):
         """The steps that a window has left behind."""
-        if owner in self.groups and self.lacks_members(owner):
+        if owner in self.groups and self.lacks_members(owner, self.groups[owner].window_dim):
             return 0
         return first(self.whole_steps(paths).bit_length() - steps)
 
@@ -222,14 +232,15 @@ class Catalog:
         def is_done(paths):
             return self.whole_steps(paths).bit_count() >= rule.steps
 
-        def done(members):
-            return [is_done(self.cover(member, self.dim(member))) for member in members]
+        def done(patterns):
+            members = [m for m in self.matches(cycle, patterns) if self.has_variables(m, dim)]
+            return [is_done(self.cover(member, dim)) for member in members]
 
-        own = self.deciding(self.own(cycle, self.dim(cycle)))
+        own = self.deciding(self.own(cycle, dim := self.dim(cycle)))
         return (
             (is_done(own) if own else rule.count > 0)
-            and sum(done(self.matches(cycle, rule.members))) >= rule.count
-            and all(done(self.matches(cycle, self.groups[cycle].members)))
+            and sum(done(rule.members)) >= rule.count
+            and all(done(self.groups[cycle].members))
         )
 
     def node(self, path):

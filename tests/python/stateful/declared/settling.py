@@ -1,7 +1,7 @@
 """What the log does at the end of every commit, whichever call made it."""
 
 from stateful.declared.model import need
-from stateful.declared.rules import DIMS, first, parent, within
+from stateful.declared.rules import DIMS, parent, within
 
 
 def _mark(now, group, dim):
@@ -49,23 +49,33 @@ def _admit_variable(now, path):
         window = replaced.window if array.window is None else array.window
         now.change(path, late=replaced.late, window=window)
     elif holder not in now.restored and not (origin and before.holder(origin) == now.origin(holder)):
-        run = before.run(holder, array.dim) if holder not in now.former else ()
+        run = [one for one in now.run(holder, array.dim) if one not in now.former]
+        run += before.run(holder, array.dim) if holder not in now.former else ()
         others = [before.arrays[one] for one in run if not before.arrays[one].is_label]
         now.change(path, late=any(one.published or one.withdrawn for one in others))
 
 
+def _give_cycles_their_members(now):
+    for path in now.groups:
+        rule = now.rule_of(path)
+        if parent(path) == now.counts_cycles or (rule and path in now.former):
+            members, count = (rule.members, rule.count) if rule else ((), 0)
+            now.change(path, cycle_members=members, member_count=count)
+
+
 def _move_windows(now):
-    """A declaration must move its own window. It may move those above and below."""
+    """One must move if the commit declares it, or publishes one of its arrays. It may move if
+    `followers` have a part in that."""
     for owner, (steps, paths) in now.windows().items():
-        moves = owner == now.declarer or now.publishers.intersection(paths)
-        if moves or (now.declarer and (within(owner, now.declarer) or within(now.declarer, owner))):
+        must = owner == now.declarer or now.publishers.intersection(paths)
+        if now.followers.intersection(now.deciding(paths)):
+            must = False
+        if must or (now.followers | now.publishers).intersection(paths):
             behind = now.behind(owner, steps, paths)
             for path in paths:
-                array = now.arrays[path]
-                if moves:
-                    now.change(path, dropped=array.dropped | behind & first(array.length))
-                else:
-                    now.may_drop[path] = behind
+                now.may_drop[path] = now.may_drop.get(path, 0) | behind
+                if must:
+                    now.change(path, dropped=now.arrays[path].dropped | behind)
 
 
 def _expire_cycles(now):
@@ -91,6 +101,9 @@ def settle(now):
         for path in now.former:
             if path in now.arrays and not now.arrays[path].is_label:
                 _admit_variable(now, path)
-    if now.publishers or now.declarer:
+    if now.former or now.counts_cycles:
+        _give_cycles_their_members(now)
+    if now.publishers or now.followers or now.declarer:
         _move_windows(now)
-    _expire_cycles(now)
+    if not now.restored:
+        _expire_cycles(now)
