@@ -27,21 +27,28 @@ class Lateness {
     if (draft_.KeepsGroup(group)) {
       if (const ArrayId* replaced = draft_.before().names.Get(spec.name))
         return draft_.before().Find(*replaced)->steps.late;
-      if (old && ParentOf(old->spec.name) == group) return old->steps.late;
     }
+    if (old && StaysInRun(old->spec, group)) return old->steps.late;
     for (const std::string& dim : spec.dims) {
       const std::string holder = now_.RunOf(group, dim);
       if ((dim == spec.order || dim == cover_.StepsDimOf(holder)) && HasBegun(holder, dim))
         return true;
     }
-    return old && old->steps.late && !draft_.KeepsGroup(now_.RunOf(group, spec.order)) &&
-           IdOf(draft_.before(), ParentOf(old->spec.name)) == IdOf(draft_.now(), group);
+    return false;
   }
 
  private:
   static std::uint64_t IdOf(const Catalog& catalog, const std::string& group) {
     const auto* attributes = catalog.groups.Get(group);
     return attributes != nullptr ? GroupIdIn(**attributes) : 0;
+  }
+
+  // Whether it, or the group that holds its steps, has only been given another name.
+  bool StaysInRun(const ArraySpec& old, const std::string& group) const {
+    const std::string former = ParentOf(old.name);
+    if (former == group && draft_.KeepsGroup(group)) return true;
+    return IdOf(draft_.before(), CatalogTree(draft_.before()).RunOf(former, old.order)) ==
+           IdOf(draft_.now(), now_.RunOf(group, old.order));
   }
 
   // Whether a variable of that run had published or withdrawn a step before the change.
@@ -135,8 +142,8 @@ class RunSettler {
       changed_.insert(group);
       const bool is_written = KeepsWrittenSteps(group, dim);
       if (holder.size() < former.size()) {
-        // A marked holder has only been given its coordinate back.
-        if (!agrees || (is_written && !IsMarked(holder, dim))) Mark(group, dim);
+        const bool has_coordinate_again = IsMarked(holder, dim) && now_.HasCoordinate(holder, dim);
+        if (!agrees || (is_written && !has_coordinate_again)) Mark(group, dim);
         return {};
       }
       if (is_written && now_.HasCoordinate(holder, dim) && now_.HasDim(former, dim) &&

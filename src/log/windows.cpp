@@ -100,12 +100,43 @@ class WindowAssigner {
   WindowFinder finder_{draft_.now()};
 };
 
+// A variable that was added to a running forecast does not hold its window back, unless its run has
+// no other in that window.
+Arrays Deciding(const Catalog& catalog, Arrays arrays) {
+  const auto is_late = [](const auto& array) { return array->steps.late; };
+  if (std::ranges::none_of(arrays, is_late)) return arrays;
+  const auto run_of = [tree = CatalogTree(catalog)](const auto& array) {
+    return tree.RunOf(ParentOf(array->spec.name), array->spec.order);
+  };
+  std::set<std::string> led_runs;
+  for (const auto& array : arrays) {
+    if (!is_late(array)) led_runs.insert(run_of(array));
+  }
+  std::erase_if(arrays, [&](const auto& array) {
+    return is_late(array) && led_runs.contains(run_of(array));
+  });
+  return arrays;
+}
+
+// Whether it is a cycle in which fewer members than were declared have variables along `dim`.
+bool LacksMembers(const Catalog& catalog, const std::string& group, const std::string& dim) {
+  const std::int64_t count = DeclarationsIn(*catalog.groups.at(group)).cycle_member_count;
+  if (count == 0) return false;
+  const CatalogTree tree(catalog);
+  Cover cover(tree);
+  WindowFinder finder(catalog);
+  const auto has_variables = [&](const std::string& member) {
+    return std::ranges::any_of(Below(catalog, member).arrays, [&](const auto& array) {
+      return array->spec.order == dim && !finder.IsLabel(*array) &&
+             cover.CoverersOf(ParentOf(array->spec.name), dim).contains(member);
+    });
+  };
+  return std::ranges::count_if(cover.CycleMembersOf(group), has_variables) < count;
+}
+
 void AddFirstKept(const Catalog& catalog, const Arrays& arrays, bool are_shared,
                   std::map<ArrayId, std::int64_t>& first_kept) {
-  // A variable that was added to a running forecast does not hold its window back.
-  Arrays deciding = arrays;
-  std::erase_if(deciding, [](const auto& array) { return array->steps.late; });
-  const RangeSet common = PublishedByAll(deciding.empty() ? arrays : deciding);
+  const RangeSet common = PublishedByAll(Deciding(catalog, arrays));
   if (arrays.empty() || common.runs().empty()) return;
   const std::int64_t end = common.runs().rbegin()->second;
   const auto would_begin = [end](const auto& array) {
@@ -233,7 +264,8 @@ std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,
     if (array->window_group == 0) {
       AddFirstKept(catalog, {array}, /*are_shared=*/false, first_kept);
     } else if (group != nullptr && seen.emplace(array->window_group, array->spec.order).second &&
-               !AwaitsMembers(catalog, *group)) {
+               !AwaitsMembers(catalog, *group) &&
+               !LacksMembers(catalog, *group, array->spec.order)) {
       Arrays sharing = Below(catalog, *group).arrays;
       std::erase_if(sharing, [&](const auto& other) {
         return other->retained_steps == 0 || other->window_group != array->window_group ||

@@ -1,0 +1,87 @@
+"""What windows and cycles wait for while a dataset's parts come, go and move."""
+
+import numpy as np
+import pytest
+
+import upwell
+
+ROW = np.ones(2)
+
+
+def variable(group, name, length=0):
+    return group.create_array(name, (length, 2), "f4", dims=("time", "x"))
+
+
+def run(parent, name, steps=0):
+    group = parent.create_group(name)
+    group.create_array("time", 0, "f8", dims="time")
+    variable(group, "sst")
+    append(group, steps)
+    return group
+
+
+def append(group, steps, name="sst"):
+    for _ in range(steps):
+        group.append({"time": len(group["time"]), name: ROW})
+
+
+def test_a_window_waits_for_a_member_whose_variables_are_all_late(store, name):
+    fast, slow = run(store, f"{name}/m0", 1), run(store, f"{name}/m1", 1)
+    store[name].set_members("m*")
+    store[name].retain(2)
+    variable(slow, "temperature", 1)
+    slow.delete("sst")
+    append(fast, 5)
+    append(slow, 2, "temperature")
+    assert store[name].latest() == 2
+    assert fast["sst"].dropped == slow["temperature"].dropped == [range(1)]
+
+
+def test_a_cycles_window_waits_until_it_has_all_its_members(store, name):
+    store.create_group(name).set_cycles("run%n", steps=9, members="m*", count=2)
+    first, cycle = run(store, f"{name}/run1/m0"), store[f"{name}/run1"]
+    cycle.retain(2)
+    append(first, 4)
+    second = cycle.create_group("m1")
+    append(first, 1)
+    assert (cycle.latest(), first["sst"].dropped) == (None, [])
+    cycle.delete("m1")
+    second = run(cycle, "m1", 3)
+    assert first["sst"].dropped == second["sst"].dropped == [range(1)]
+
+
+@pytest.mark.parametrize(("old", "new"), [("nest", "coast"), ("nest/sst", "coast")])
+def test_a_variable_that_moves_within_its_run_still_holds_up_its_cycle(store, name, old, new):
+    (forecast := store.create_group(name)).set_cycles("run%n", steps=1)
+    forecast.retain_cycles(1)
+    run(forecast, "run1", 1)
+    cycle = run(forecast, "run2")
+    lagging = variable(cycle, "nest/sst")
+    cycle.resize(time=1)
+    cycle["sst"].publish(0)
+    cycle.rename(old, new)
+    assert (cycle.latest(), forecast.cycles) == (None, ["run1", "run2"])
+    lagging.publish(0)
+    assert (cycle.latest(), forecast.cycles) == (0, ["run2"])
+
+
+def test_a_group_that_is_set_apart_takes_no_written_steps_from_those_in_it(store, name):
+    model, seen = variable(store, f"{name}/model/sst", 3), variable(store, f"{name}/model/obs/t", 3)
+    model[:] = seen[:] = 1
+    store[f"{name}/model"].retain(1)
+    store[name].create_array("time", 3, "f8", dims="time")
+    store[f"{name}/model"].publish(2)
+    assert (model.dropped, seen.dropped, seen.latest()) == ([range(2)], [], None)
+
+
+def test_nor_does_it_when_it_gets_an_array_again(store, name):
+    model = run(store, name)
+    model.delete("time")
+    model.delete("sst")
+    (seen := variable(model, "obs/t", 3))[:] = 1
+    variable(model, "sst", 3)
+    model.retain(1)
+    model.publish(2)
+    assert (seen.dropped, seen.latest()) == ([], None)
+    with pytest.raises(upwell.InvalidArgument, match="set_members"):
+        model.append({"sst": ROW, "obs/t": ROW})
