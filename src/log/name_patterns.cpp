@@ -132,7 +132,8 @@ std::optional<std::string> OnlyFitOf(std::string_view pattern) {
   std::string path;
   for (std::size_t at = 0; at < pattern.size(); ++at) {
     if (std::string_view("*?[").find(pattern[at]) != std::string_view::npos) return std::nullopt;
-    if (pattern[at] == '\\' && ++at == pattern.size()) return std::nullopt;
+    if (pattern[at] == '\\') ++at;
+    if (at == pattern.size()) return std::nullopt;
     path += pattern[at];
   }
   return path;
@@ -183,7 +184,9 @@ std::optional<std::vector<std::int64_t>> OrderOfCycle(std::string_view name,
                                                       std::string_view format) {
   std::vector<std::int64_t> order(kCycleFields.size());
   for (std::size_t at = 0; at < format.size(); ++at) {
-    if (format[at] != '%' || (++at < format.size() && format[at] == '%')) {
+    const bool is_plain = format[at] != '%' || format.substr(at).starts_with("%%");
+    if (format[at] == '%') ++at;
+    if (is_plain) {
       if (!name.starts_with(format[at])) return std::nullopt;
       name.remove_prefix(1);
       continue;
