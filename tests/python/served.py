@@ -42,8 +42,8 @@ class Server:
     def headers(self):
         return {"Authorization": f"Bearer {self.token}"} if self.token else {}
 
-    def get(self, path, method="GET"):
-        request = urllib.request.Request(self.url + path, headers=self.headers, method=method)
+    def get(self, path, method="GET", **more):
+        request = urllib.request.Request(self.url + path, None, self.headers | more, method=method)
         try:
             with urllib.request.urlopen(request, timeout=120) as reply:
                 return reply.status, reply.read()

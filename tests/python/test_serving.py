@@ -181,6 +181,26 @@ def test_tensorstore_reads_an_array(server, ocean, version):
     assert bits(got) == bits(ocean[...])
 
 
+@pytest.mark.parametrize("key", ["c/0", "0", "zarr.json"])
+def test_a_range_of_bytes_is_served(server, store, name, key):
+    store.create_array(name, 16, "i4")[:] = np.arange(16)
+    _, whole = server.get(path := f"/zarr/{name}/{key}")
+    spans = {"8-15": np.s_[8:16], "0-0": np.s_[:1], "60-": np.s_[60:], "-4": np.s_[-4:]}
+    for text, span in (spans | {"3-99999": np.s_[3:], "-99999": np.s_[:]}).items():
+        assert server.get(path, Range=f"bytes={text}") == (206, whole[span])
+    assert server.get(path, Range=f"bytes={len(whole)}-")[0] == 416
+    for odd in ("bytes=0-1,4-5", "bytes=5-1", "cells=0-1"):
+        assert server.get(path, Range=odd) == (200, whole)
+
+
+def test_a_failure_does_not_pass_for_a_range_of_one_byte(server, store, name):
+    array = store.create_array(name, (2, 4), "i1", dims=("time", "x"), chunks=(1, 4))
+    array[...] = 1
+    array.drop(time=slice(0, 1))
+    assert server.get(f"/zarr/{name}/c/0/0", Accept="*/*") == (200, b"!")
+    assert server.get(f"/zarr/{name}/c/0/0", Accept="*/*", Range="bytes=0-0")[0] == 410
+
+
 @needs("ncdump", "ncks", "cdo")
 def test_the_netcdf_tools_read_a_forecast(server, forecast, tmp_path):
     url, file = server.with_password(f"/dap/{forecast.name}"), tmp_path / "in.nc"

@@ -77,7 +77,11 @@ def _answer(endpoint: Endpoint, token: str, target: Address, *details: str) -> R
 
 def _heeds_statuses(request: web.BaseRequest) -> bool:
     """GDAL shows fill for a chunk with any status but 200. Programs that embed it give it other
-    names, or none, so the clients that are known to differ are listed. It always sends Accept."""
+    names, or none, so the clients that are known to differ are listed. It always sends Accept.
+
+    It does not do so after asking for a range, where one byte could be a valid answer."""
+    if "Range" in request.headers:
+        return True
     agent = request.headers.get("User-Agent", "")
     return "Accept" not in request.headers or bool(_HEEDFUL_CLIENTS.match(agent))
 
@@ -127,6 +131,26 @@ class _Server:
             return await _send(request, target, reply)
 
 
+def _asked_range(
+    request: web.BaseRequest, response: web.StreamResponse, whole: memoryview
+) -> memoryview:
+    """Sets the status to match. HTTP has a server ignore a range that it does not understand."""
+    response.headers["Accept-Ranges"] = "bytes"
+    try:
+        wanted = request.http_range
+    except ValueError:
+        return whole
+    if "Range" not in request.headers or "If-Range" in request.headers:
+        return whole
+    if not (span := range(len(whole))[wanted]):
+        raise web.HTTPRequestRangeNotSatisfiable(
+            headers=_HEADERS | {"Content-Range": f"bytes */{len(whole)}"}
+        )
+    response.set_status(206)
+    response.headers["Content-Range"] = f"bytes {span[0]}-{span[-1]}/{len(whole)}"
+    return whole[wanted]
+
+
 async def _send(request: web.BaseRequest, target: Address, reply: Reply) -> web.StreamResponse:
     response = web.StreamResponse(headers=_HEADERS | {"Content-Type": reply.content_type})
     if target.protocol == "dap":  # By these, netCDF-Java and libdap know a DAP2 server.
@@ -135,6 +159,8 @@ async def _send(request: web.BaseRequest, target: Address, reply: Reply) -> web.
     if reply.cookie:
         response.set_cookie(_COOKIE, reply.cookie)
     parts, rest = [memoryview(part) for part in reply.start], reply.rest
+    if target.protocol == "zarr":
+        parts = [_asked_range(request, response, *parts)]
     if rest is None:
         response.content_length = sum(map(len, parts))
     if (
