@@ -42,8 +42,11 @@ Task<Result<std::vector<std::string>>> ObjectsNeeded(Runtime& runtime, Archive& 
 
 std::vector<std::string> ListAttached(const Catalog& catalog) {
   std::vector<std::string> lines;
-  for (const auto& [id, array] : AttachedIn(catalog))
+  for (const auto& [id, array] : AttachedIn(catalog)) {
+    const std::string& last = array->source->last_path();
     lines.push_back(fmt::format("{}, from {:?}", array->spec.name, array->source->path()));
+    if (!last.empty()) lines.back() += fmt::format(" to {:?}, and all files between", last);
+  }
   std::ranges::sort(lines);
   return lines;
 }
