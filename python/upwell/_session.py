@@ -28,7 +28,7 @@ class Endpoint:
     read_ahead: str
     # Tells this connection from an earlier one, to a cluster that had the same address.
     token: str = field(default_factory=lambda: uuid.uuid4().hex)
-    viewer: Viewer | None = field(default=None, compare=False)  # If the address is an archive's.
+    viewer: Viewer | None = None  # If the address is an archive's.
 
     def connect(self, secret: str | None = None) -> _native.Cluster:
         """`secret` is a token to show in place of the directory's."""

@@ -1,6 +1,7 @@
 """The process that serves one moment of an archive to this one, with the nodes' own code."""
 
 import json
+import multiprocessing.connection
 import os
 import subprocess
 import threading
@@ -46,11 +47,12 @@ class Viewer:
             start_new_session=True,  # Ctrl-C is for the read that is under way.
         )
         weakref.finalize(self, _end, process, os.getpid()).atexit = False
-        if not (line := process.stdout and process.stdout.readline()):
+        if process.stdout is None or not (line := process.stdout.readline()):
             raise StorageError(f"the process that was to read {location} has ended")
         answer = json.loads(line)
         if "error" in answer:
             raise from_status(answer["code"], answer["error"].encode())
+        self._output = process.stdout.fileno()  # Unlike its status, a fork can watch this too.
         self.nodes: str = answer["addresses"]
         self.token: str = answer["token"]
         made = datetime.fromisoformat(answer["made"]) if answer["made"] else None
@@ -58,6 +60,10 @@ class Viewer:
         moment = f"{self.moment.version}-{answer['history']}"
         self.address = f"{ADDRESS_PREFIX}{quote(location, safe='')}@{moment}"
         _viewers[self.address] = self
+
+    def has_ended(self) -> bool:
+        """It writes nothing after its first line, so its output is ready only once it has ended."""
+        return bool(multiprocessing.connection.wait([self._output], timeout=0))
 
     def __reduce__(self) -> tuple[Any, ...]:
         return viewer_at, (self.address,)
@@ -69,7 +75,7 @@ _viewers = weakref.WeakValueDictionary[str, Viewer]()
 def open_viewer(location: str | os.PathLike[str], at: int | str | datetime | None) -> Viewer:
     location = os.fspath(location)
     if "://" not in location:
-        location = os.path.abspath(os.path.expanduser(location))
+        location = str(Path(os.path.expanduser(location)).absolute())  # It keeps `link/..`.
     if isinstance(at, datetime):
         at = (at.astimezone(UTC) if at.tzinfo else at).strftime("%Y-%m-%dT%H:%M:%S")
     return Viewer(location, *([] if at is None else [f"--at={at}"]))
@@ -79,7 +85,9 @@ def viewer_at(address: str) -> Viewer:
     quoted, _, moment = address.removeprefix(ADDRESS_PREFIX).rpartition("@")
     location, version = unquote(quoted), moment.partition("-")[0]
     with _starting:
-        viewer = _viewers.get(address) or Viewer(location, f"--at={version}", "--again")
+        viewer = _viewers.get(address)
+        if viewer is None or viewer.has_ended():
+            viewer = Viewer(location, f"--at={version}", "--again")
     if viewer.address != address:
         raise NotFound(f"{location} no longer holds the moment that was opened; open it again")
     return viewer

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/time/civil_time.h>
+#include <absl/time/time.h>
 
 #include "base/status.h"
 #include "host/services/open_archive.h"
@@ -21,14 +22,32 @@ std::optional<std::int64_t> LastSecondOf(const std::string& text) {
   return absl::CivilSecond(unit + 1) - kUnixEpoch - 1;
 }
 
-Result<BackupMoment> ChooseMoment(const std::vector<BackupMoment>& moments, std::string at) {
+// Takes a time as ISO 8601 and `date` write it. Without a zone, it is in UTC.
+std::optional<std::int64_t> LastSecondOfTime(std::string text) {
+  std::ranges::replace(text, ' ', 'T');
+  const std::size_t clock = text.find('T');
+  std::int64_t ahead_s = 0;
+  if (const std::size_t zone = text.find_first_of("+-", clock); zone != std::string::npos) {
+    absl::Time epoch_there;
+    if (!absl::ParseTime("%Y %Ez", "1970 " + text.substr(zone), &epoch_there, nullptr)) return {};
+    ahead_s = -absl::ToUnixSeconds(epoch_there);
+    text.resize(text[zone - 1] == 'T' ? zone - 1 : zone);  // That was a space.
+  } else if (text.ends_with('Z')) {
+    text.pop_back();
+  }
+  const std::size_t fraction = text.find_last_not_of("0123456789");
+  const bool has_fraction = fraction < text.size() - 1 && std::ranges::count(text, ':') == 2 &&
+                            (text[fraction] == '.' || text[fraction] == ',');
+  auto last = LastSecondOf<absl::CivilSecond>(has_fraction ? text.substr(0, fraction) : text);
+  if (!last) last = LastSecondOf<absl::CivilMinute>(text);
+  if (!last) last = LastSecondOf<absl::CivilDay>(text);
+  return last ? std::optional(*last - ahead_s) : std::nullopt;
+}
+
+Result<BackupMoment> ChooseMoment(const std::vector<BackupMoment>& moments, const std::string& at) {
   std::uint64_t version = 0;
   const bool is_version = absl::SimpleAtoi(at, &version);
-  if (at.ends_with('Z')) at.pop_back();
-  std::ranges::replace(at, ' ', 'T');
-  auto by_unix_s = LastSecondOf<absl::CivilSecond>(at);
-  if (!by_unix_s) by_unix_s = LastSecondOf<absl::CivilMinute>(at);
-  if (!by_unix_s) by_unix_s = LastSecondOf<absl::CivilDay>(at);
+  const std::optional<std::int64_t> by_unix_s = LastSecondOfTime(at);
   if (!is_version && !by_unix_s) {
     return Error(Code::kInvalidArgument,
                  "{:?} is not a moment; give a version, or a time in UTC such as 2027-01-05T06:00",

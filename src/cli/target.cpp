@@ -47,7 +47,8 @@ Status WithClient(const Arguments& arguments,
              HostRuntime::Create({.tls = credentials.tls, .node_users = credentials.node_users}));
   const auto run = [&]() -> Task<Status> {
     Client client(*runtime, std::make_shared<ClusterView>(seeds),
-                  {.timeout = target.options.timeout, .token = credentials.token});
+                  {.timeout = target.options.timeout,
+                   .token = target.options.token.value_or(credentials.token)});
     co_return co_await work(*runtime, client);
   };
   return runtime->Run(run());

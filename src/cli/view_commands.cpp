@@ -10,14 +10,14 @@
 #include "cli/commands.h"
 #include "cli/moment_option.h"
 #include "cli/target.h"
+#include "cli/view_sources.h"
+#include "client/cluster/retry.h"
 #include "host/credentials.h"
 #include "host/paths.h"
-#include "host/services/source_places.h"
 #include "node/archive/markers.h"
 #include "recovery/archive_view.h"
 #include "recovery/backup.h"
 #include "report/json.h"
-#include "tiers/source/manifests.h"
 
 namespace upwell {
 namespace {
@@ -53,16 +53,6 @@ bool IsLongStopped(const std::filesystem::path& archive) {
   return !error && changed < std::filesystem::file_time_type::clock::now() - kSurelyStoppedAfter;
 }
 
-// The view runs as its only reader, so it may open whatever that user can.
-std::vector<std::string> PlacesOfSources(const Catalog& catalog) {
-  std::set<std::string> places{"/"};
-  for (const auto& [id, array] : AttachedIn(catalog)) {
-    const std::string& path = array->source->path();
-    if (path.starts_with("s3://")) places.insert(path.substr(0, path.find('/', sizeof "s3:/")));
-  }
-  return {places.begin(), places.end()};
-}
-
 Task<Status> ServeView(HostRuntime& runtime, const Arguments& arguments,
                        std::function<void(View)> on_open) {
   UPWELL_CO_LET(opened, co_await OpenMoment(runtime, arguments, "archive"));
@@ -74,7 +64,7 @@ Task<Status> ServeView(HostRuntime& runtime, const Arguments& arguments,
                       "a cluster is running on it; connect to that, stop it, or open a backup");
     }
   }
-  UPWELL_CO_LET(sources, OpenSources(runtime, PlacesOfSources(*point.catalog)));
+  const std::unique_ptr<SourceStore> sources = OpenSourcesOfView(runtime);
   UPWELL_CO_LET(first, HoldLoopbackPort());
   UPWELL_CO_LET(second, HoldLoopbackPort());
   const ViewOptions options{{first.second, second.second},
@@ -107,6 +97,24 @@ Status WithView(Arguments arguments, const std::function<Status(const View&)>& u
   });
   UPWELL_LET(view, Blame(path, opened.get_future().get()));
   return use(view);
+}
+
+// A read waits for its shards by itself, but the nodes count only the sizes of those that they own.
+Task<Status> AwaitAllShards(Client& client) {
+  UPWELL_CO_TRY(co_await client.Connect());
+  for (Retry retry(client); !retry.expired(); co_await retry.Pause()) {
+    const Status refreshed = co_await client.RefreshMap();
+    if (!refreshed.ok() && !MayPass(refreshed.code())) co_return refreshed;
+    const auto map = client.view().map();
+    std::size_t served = 0;
+    for (std::uint32_t shard = 0; shard < map->shard_count(); ++shard) {
+      const auto members = map->WriteSet(ShardId{shard});
+      served +=
+          std::ranges::count(members, pb::ROLE_SERVING, &ClusterMap::Member::role) == 2 ? 1 : 0;
+    }
+    if (served > 0 && served == map->shard_count()) co_return Status();
+  }
+  co_return Status(Code::kUnavailable, "the archive did not open in time");
 }
 
 // A failure is also an answer, so that the caller can tell its kind.
@@ -142,6 +150,9 @@ Command WithArchiveOption(Command command) {
       arguments["cluster"] = view.addresses;
       arguments["credentials"] = kNoCredentials;
       arguments["view_token"] = view.token;
+      UPWELL_TRY(WithClient(arguments, [](HostRuntime& /*runtime*/, Client& client) {
+        return AwaitAllShards(client);
+      }));
       return run(arguments);
     });
   };

@@ -6,8 +6,11 @@ import multiprocessing
 import os
 import pickle
 import shutil
+import signal
 import subprocess
 import sys
+import time
+from datetime import timedelta, timezone
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +19,9 @@ import xarray as xr
 from harness import upwell as command
 from harness import wait_until
 from test_archive import destination  # noqa: F401
+
+# isort: split
+from support.s3_server import send
 
 import upwell
 
@@ -135,6 +141,77 @@ def test_attached_files_are_read_where_they_are(make_cluster, tmp_path):
     cluster.run("backup", tmp_path / "backup")
     cluster.down()
     np.testing.assert_array_equal(upwell.open_archive(tmp_path / "backup")["ocean/sst"], expected)
+
+
+@pytest.mark.parametrize("destination", ["s3"], indirect=True)
+def test_only_cells_in_a_bucket_need_keys(destination, make_cluster, tmp_path, monkeypatch):  # noqa: F811
+    buckets = [f"s3://{name}" for name in ("early", "middle", "late")]
+    for number, bucket in enumerate(buckets):
+        OCEAN.isel(time=slice(2 * number, 2 * number + 2)).to_netcdf(tmp_path / "file.nc")
+        send("PUT", bucket)
+        send("PUT", f"{bucket}/file.nc", tmp_path / "file.nc")
+    time.sleep(2)  # A file is attached only once it has been still.
+    cluster = make_cluster(sources=",".join(buckets))
+    db = store_ocean(cluster)
+    upwell.attach_files([f"{bucket}/file.nc" for bucket in buckets], db, "series")
+    report = cluster.run("backup", tmp_path / "backup")
+    assert "s3://early/file.nc" in str(report) and "s3://late/file.nc" in str(report)
+    np.testing.assert_array_equal(upwell.open_archive(tmp_path / "backup")["series/sst"], CELLS)
+
+    for key in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"):
+        monkeypatch.delenv(key)
+    monkeypatch.setenv("HOME", str(tmp_path))
+    np.testing.assert_array_equal(upwell.open_archive(tmp_path / "backup")["ocean/sst"], CELLS)
+    store = upwell.open_archive(tmp_path / "backup", timeout=5)
+    with pytest.raises(upwell.Error, match="AWS_ACCESS_KEY_ID") as refusal:
+        store["series/sst"][:]
+    assert not isinstance(refusal.value, upwell.DataLoss)
+
+
+@pytest.fixture
+def backup(cluster, tmp_path):
+    store_ocean(cluster)
+    cluster.run("backup", tmp_path / "backup")
+    return tmp_path / "backup"
+
+
+def test_urls_and_pickles_outlast_their_helper(backup):
+    others = children()
+    store = upwell.open_archive(backup)
+    (viewer,) = children() - others
+    pickled = pickle.dumps(store["ocean/sst"])
+    np.testing.assert_array_equal(pickle.loads(pickled)[:], CELLS)
+    os.kill(int(viewer), signal.SIGKILL)
+    os.waitid(os.P_PID, int(viewer), os.WEXITED | os.WNOWAIT)
+    xr.testing.assert_identical(xr.load_dataset(store.url("ocean")), OCEAN)
+    np.testing.assert_array_equal(pickle.loads(pickled)[:], CELLS)
+
+
+def test_a_moment_is_found_by_its_time_in_any_zone(backup):
+    moment = upwell.open_archive(backup).moment
+    for hours in (0, 5.5, -8):
+        made = moment.backed_up.astimezone(timezone(timedelta(hours=hours)))
+        texts = [made.isoformat(), made.isoformat(" ", "microseconds")]
+        texts += [made.isoformat(timespec="minutes"), made.strftime("%Y-%m-%d %H:%M:%S %z")]
+        for text in texts:
+            assert upwell.open_archive(backup, at=text).moment == moment
+        with pytest.raises(upwell.NotFound, match="keeps no moment"):
+            upwell.open_archive(backup, at=(made - timedelta(seconds=1)).isoformat())
+    for text in ("2999-01-01T00:00+", "2999-01-01T00:00+25:00", "2999-02-30T00:00Z", "T+00", ""):
+        with pytest.raises(upwell.InvalidArgument, match="not a moment"):
+            upwell.open_archive(backup, at=text)
+
+
+def test_a_link_is_followed_before_the_dots_after_it(backup, tmp_path):
+    (tmp_path / "beside").mkdir()
+    (tmp_path / "far").mkdir()
+    (tmp_path / "far/link").symlink_to(tmp_path / "beside")
+    assert "ocean" in upwell.open_archive(tmp_path / "far/link/../backup")
+
+
+def test_a_listing_has_the_stored_sizes(backup):
+    arrays = json.loads(command("ls", "--json", "--archive", backup).stdout)["arrays"]
+    assert arrays and all(array["stored_bytes"] for array in arrays)
 
 
 def test_what_is_missing_is_an_error(cluster, tmp_path):
