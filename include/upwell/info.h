@@ -26,6 +26,20 @@ struct LayoutInfo {
   std::string trouble;            // Why some steps cannot be copied, if that is so.
 };
 
+// The versions at which an array's cells last changed, or zero. Cells that a commit writes as it
+// adds them to the shape have not changed.
+struct WriteInfo {
+  std::uint64_t as_of = 0;  // The cluster's version when it was listed.
+  // Steps are complete for good once as many cells have been written as they hold. Published
+  // steps count as complete too, though they may not be listed here.
+  std::vector<Range> complete;
+  std::uint64_t changed_at = 0;           // Of any cell.
+  std::uint64_t complete_changed_at = 0;  // Of a cell in a complete step.
+  // Of a cell in a published step. A write after a withdrawal counts from `withdrawn_at`.
+  std::uint64_t published_changed_at = 0;
+  std::uint64_t withdrawn_at = 0;  // When a published step was last withdrawn.
+};
+
 struct ArrayInfo {
   std::uint64_t id = 0;
   ArraySpec spec;
@@ -49,6 +63,8 @@ struct ArrayInfo {
   // Rises whenever steps are withdrawn or taken again, which is when their labels may change.
   std::int64_t restarts = 0;
   bool late = false;  // It joined a group that had published steps, so the group does not await it.
+  // Only in a listing of the present, once all nodes run 0.5.0.
+  std::optional<WriteInfo> writes = {};
 };
 
 // Arrays and groups, as they all were at one version.

@@ -46,6 +46,14 @@ void BindInfo(nb::module_& module) {
       .def_ro("steps_behind", &LayoutInfo::steps_behind)
       .def_ro("trouble", &LayoutInfo::trouble);
 
+  nb::class_<WriteInfo>(module, "WriteInfo")
+      .def_ro("as_of", &WriteInfo::as_of)
+      .def_ro("complete", &WriteInfo::complete)
+      .def_ro("changed_at", &WriteInfo::changed_at)
+      .def_ro("complete_changed_at", &WriteInfo::complete_changed_at)
+      .def_ro("published_changed_at", &WriteInfo::published_changed_at)
+      .def_ro("withdrawn_at", &WriteInfo::withdrawn_at);
+
   nb::class_<ArrayInfo>(module, "ArrayInfo")
       .def_ro("id", &ArrayInfo::id)
       .def_ro("spec", &ArrayInfo::spec)
@@ -60,6 +68,7 @@ void BindInfo(nb::module_& module) {
       .def_ro("unwritten", &ArrayInfo::unwritten)
       .def_ro("restarts", &ArrayInfo::restarts)
       .def_ro("late", &ArrayInfo::late)
+      .def_ro("writes", &ArrayInfo::writes)
       .def_ro("layouts", &ArrayInfo::layouts)
       .def_ro("source", &ArrayInfo::source)
       .def_ro("latest", &ArrayInfo::latest);

@@ -13,6 +13,7 @@
 #include "log/membership.h"
 #include "log/prepared.h"
 #include "log/step_rules.h"
+#include "log/write_marks.h"
 
 namespace upwell {
 namespace {
@@ -155,6 +156,7 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
     case pb::Record::kCheckpoint:
       std::erase_if(state_.unsettled_cells,
                     [this](const auto& array) { return !state_.catalog->Find(array.first); });
+      ForgetMarksOfDeletedArrays(state_);
       checkpoint_ = state_;
       checkpoint_.decided.reserve(decided_.size());
       for (const auto& [id, version] : decided_) {
@@ -169,6 +171,7 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
     case pb::Record::kLosses:
       UPWELL_TRY(ApplyLosses(record.losses(), state_.shards.size(), state_.lost));
       UncoverLost(state_, record.losses());
+      NoteGivenUpCells(state_, record.losses());
       return {};
     case pb::Record::kDamaged:
       return ApplyLosses(record.damaged(), state_.shards.size(), state_.damaged);
@@ -220,6 +223,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   UPWELL_LET(marks, MarkWrittenSteps(edited ? edited->catalog : *state_.catalog, state_.level,
                                      change, *checked));
 
+  const std::shared_ptr<const Catalog> before = state_.catalog;
   if (edited) {
     state_.catalog = std::make_shared<const Catalog>(std::move(edited->catalog));
     state_.users = std::move(edited->users);
@@ -238,6 +242,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     unarchived_.Add(*write);
   }
   NoteWrittenSteps(state_, change, marks);
+  NoteChangedCells(state_, *before, change, *checked);
   return {};
 }
 

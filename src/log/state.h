@@ -12,6 +12,7 @@
 #include "log/lost_pieces.h"
 #include "log/records.pb.h"
 #include "log/users.h"
+#include "log/write_marks.pb.h"
 
 namespace upwell {
 
@@ -53,6 +54,8 @@ struct ShardEntry {
   MemberId Owner() const;
 };
 
+using WriteMarksById = PersistentMap<ArrayId, pb::WriteMarks>;
+
 // Plain data, cheap to copy.
 struct LogState {
   pb::Found found;
@@ -80,6 +83,7 @@ struct LogState {
   LostPieces damaged = {};  // Only tells owners which chunks to check. No read depends on it.
   // How much has been written of each array's first step that is not settled.
   std::map<ArrayId, std::int64_t> unsettled_cells = {};
+  WriteMarksById write_marks = {};  // From level 5 on. See log/write_marks.h.
   bool closed = false;  // An operator has barred changes, so that a flush can be the last.
   // Only at a checkpoint: the low halves of the ids decided since the horizon. They let a recovery
   // tell which pieces on the nodes' disks it lacks. `Encode` sorts them.

@@ -7,6 +7,7 @@
 #include "log/edits.h"
 #include "log/encoding.h"
 #include "log/references.h"
+#include "log/write_marks.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -37,6 +38,7 @@ Task<Result<pb::DescribeResponse>> AskForAllPages(Client& client, pb::DescribeRe
       const auto reused_at = std::max(whole.catalog().reused_at(), page.catalog().reused_at());
       whole.mutable_catalog()->MergeFrom(page.catalog());
       whole.mutable_catalog()->set_reused_at(reused_at);
+      whole.mutable_write_marks()->MergeFrom(page.write_marks());
     } else {
       whole = std::move(page);
     }
@@ -81,9 +83,18 @@ Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) 
     UPWELL_CO_TRY(client.view().NoteCatalog(Version{response.position()}, known));
   }
   UPWELL_CO_LET(catalog, Decode(response.catalog()));
+  std::map<ArrayId, WriteInfo> writes;
+  for (const pb::WriteMarks& marks : response.write_marks()) {
+    writes[ArrayId{marks.array()}] = {.as_of = response.position(),
+                                      .complete = CompleteSteps(marks).Ranges(),
+                                      .changed_at = marks.changed_at(),
+                                      .complete_changed_at = marks.complete_changed_at(),
+                                      .published_changed_at = marks.published_changed_at(),
+                                      .withdrawn_at = marks.withdrawn_at()};
+  }
   co_return Description{std::move(catalog), Version{response.position()},
                         response.name().empty() ? request.name() : response.name(),
-                        response.catalog().reused_at()};
+                        response.catalog().reused_at(), std::move(writes)};
 }
 
 Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
@@ -135,7 +146,8 @@ Task<Result<Listing>> List(Client& client, std::string name, std::optional<Snaps
   Listing listing;
   listing.reused_at = found.reused_at;
   for (const auto& [array_name, id] : found.catalog.names) {
-    listing.arrays.push_back(InfoOf(*found.catalog.Find(id)));
+    ArrayInfo& info = listing.arrays.emplace_back(InfoOf(*found.catalog.Find(id)));
+    if (found.writes.contains(id)) info.writes = found.writes.at(id);
   }
   for (const auto& [group, attributes] : found.catalog.groups) {
     (listing.groups[group] = *attributes).erase(kGroupIdKey);

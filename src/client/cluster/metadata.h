@@ -1,6 +1,7 @@
 // Asks what arrays exist and what they are like. Answers include every acknowledged edit.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -21,6 +22,7 @@ struct Description {
   Version as_of{};
   std::string name = {};        // What was asked for, as it is called at that version.
   std::uint64_t reused_at = 0;  // As in `Listing`.
+  std::map<ArrayId, WriteInfo> writes = {};
 };
 Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request);
 

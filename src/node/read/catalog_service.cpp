@@ -148,9 +148,12 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
   } else {
     if (request.has_levels()) job.levels = std::min<std::uint32_t>(request.levels(), kMaxNameBytes);
     job.of_snapshots = request.list_snapshots();
+    if (!job.snapshot && log_.state().level >= Level::kRelease05)
+      job.write_marks = log_.state().write_marks;
     const std::shared_ptr<const Catalog> catalog = job.catalog;
     ListingPage page = co_await List(std::move(job));
     listing = std::move(page.entries);
+    *answer.message.mutable_write_marks() = std::move(page.write_marks);
     if (page.next) {
       listed_.Keep(catalog, Now());
       answer.message.mutable_next_page()->set_catalog_digest(catalog->digest());

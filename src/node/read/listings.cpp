@@ -4,6 +4,7 @@
 #include "log/catalog_writer.h"
 #include "log/encoding.h"
 #include "log/references.h"
+#include "log/write_marks.h"
 
 namespace upwell {
 namespace {
@@ -49,6 +50,7 @@ std::optional<ListingPage> ListingJob::Run(std::int64_t max_bytes) const {
     if (entry.array) {
       if (may_read && takes(bytes)) {
         writer->Add(*entry.array);
+        if (write_marks) page.write_marks.Add(WriteMarksOf(*write_marks, *entry.array));
         if (!snapshot) reused_at = std::max(reused_at, ReusedAt(*catalog, *entry.array));
       }
     } else if ((may_read || rights.MaySee(entry.name)) && takes(bytes)) {

@@ -13,14 +13,16 @@ namespace upwell {
 
 struct ListingPage {
   pb::Catalog entries;
+  google::protobuf::RepeatedPtrField<pb::WriteMarks> write_marks;
   std::optional<std::uint64_t> next;  // The next page's `entries_before`, if there is one.
 };
 
 // It owns all that it reads, so another thread may run it.
 struct ListingJob {
   std::shared_ptr<const Catalog> catalog;
-  std::shared_ptr<const SnapshotEntry> snapshot;  // Null: the present.
-  Version snapshot_reused_at{};                   // When its name last meant another.
+  std::shared_ptr<const SnapshotEntry> snapshot;   // Null: the present.
+  Version snapshot_reused_at{};                    // When its name last meant another.
+  std::optional<WriteMarksById> write_marks = {};  // If they are to be listed.
   std::string name;
   std::optional<int> levels;
   Users users;  // Keeps `rights` valid.

@@ -1,0 +1,22 @@
+// Remembers when each array's cells last changed, for clients that make one read in many requests.
+//
+// No verdict depends on the marks. Whatever changes the value that a read gives must be noted here.
+#pragma once
+
+#include "log/commit_rules.h"
+#include "log/state.h"
+
+namespace upwell {
+
+// Also for an array that has none yet, such as one from an earlier release.
+pb::WriteMarks WriteMarksOf(const WriteMarksById& all, const ArrayEntry& array);
+RangeSet CompleteSteps(const pb::WriteMarks& marks);
+
+// Call once the change has been accepted and installed. `before` is the catalog that it met.
+void NoteChangedCells(LogState& state, const Catalog& before, const pb::Change& change,
+                      const CommittedWrite& write);
+// Giving a piece up brings back the cells beneath it.
+void NoteGivenUpCells(LogState& state, const pb::Losses& losses);
+void ForgetMarksOfDeletedArrays(LogState& state);
+
+}  // namespace upwell
