@@ -1,20 +1,20 @@
-# Two faults of served reads that remain
+# Served reads tore, and GDAL showed fill
 
-A model drew both from 0.3.0's manual (`admitted/zarr_read_is_torn`, and row 12 of its list). Each has a test that is expected to fail, in
-`tests/python/test_open_clients.py`: `test_one_zarr_read_of_several_chunks_is_one_version` and `test_gdal_fails_once_it_reaches_no_server`.
+A model drew both from 0.3.0's manual (`admitted/zarr_read_is_torn`, and row 12 of its list). They stayed open in 0.4.0, because we
+looked only for a fix that kept every address answering.
 
-## A read of several chunks through `/zarr` may see part of a write
+## A read of several chunks through `/zarr` saw part of a write
 
 Take a client that fetches chunk 0, then a write to both chunks that is acknowledged, and then a fetch of chunk 1. If
 those are two reads, the second must have the new cells. If they are one read, it must have the old ones. The server gets
-the same bytes either way, so no answer is right for both. A fix must make the client's requests differ.
+the same bytes either way, so no cells are right for both. We concluded that the client's requests must differ. That was wrong: a refusal is right for both.
 
 Each design was built as a mock server whose version rises with every request. zarr-python 3.1.6 and TensorStore each read 12 of 16
 chunks, 20 times. Both gave the same counts, except where the table says otherwise.
 
 | Design | Torn | Stale |
 | --- | --- | --- |
-| The newest chunk, as now | 20 | 0 |
+| The newest chunk, as in 0.4.0 | 20 | 0 |
 | A cookie from the opening names the version, at `127.0.0.1` | 20, since neither sends it back | 0 |
 | The same at `localhost` | 0 in zarr-python, 20 in TensorStore | 20 in zarr-python |
 | Each connection keeps its first version | 20 | 19 |
@@ -30,9 +30,40 @@ it names. It was not put into the server, for these reasons:
   would find other chunks under its numbers. That is worse than the bug, and the only guard is to end the address whenever the array outgrows its shard.
 - Each read would need a snapshot, and nothing says when the read has ended.
 
-So it could mend only small arrays that do not grow, in one version of Zarr. A snapshot's address gives one version for all, and so does one request to `/dap`.
+So it could mend only small arrays that do not grow, in one version of Zarr.
 
-## GDAL shows fill when it reaches no server
+### The fix: an address ends
+
+An address now gives each cell one value for good. OPeNDAP has the same rule, since a tool's read is many requests there too. The hard
+part is the plain address, which names no version. A first write must not end it, or no dataset would have one. But a client that
+got fill before that write and cells after it has a torn read too. These options were weighed, and only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Only addresses with a version | Every program would break, though most cells are written once. |
+| Any overwrite ends the address, and unwritten cells are fill | It tears at a first write. |
+| The first reader binds the address, by a record in the log | Sparse arrays would keep their plain address. But readers would write to the log, one reader would end the address for others, and a chunk's request does not say which group to bind. |
+| Compare each chunk's own version with the address | The plain address has none, and an append to a chunk of several steps would end it. |
+| **The log notes which steps are complete, and when one was last written** | Chosen. An address gives only complete steps, and a write to one ends it. |
+
+"Complete" is only a promise to note later writes, so a wrong guess costs an address and never a right answer. The log counts cells, so
+tiles may come in any order. The first version kept one count of leading steps, and refused an array of which only step 7 was written. It now
+keeps up to eight runs. Steps that are not complete need `/exactly/VERSION`, which any write within the shape ends. One kind of address
+for both would tear: it would give fill for a step, and later its cells once the step had become complete.
+
+Published steps have a mark of their own, so a model may correct a step until it publishes it. A write after a withdrawal counts from
+that withdrawal, so an address taken after a restart outlasts the steps that follow. The server checks before a read that the steps are
+complete, and after it that none was written. It refuses a version that is still to come, which no write could pass.
+
+**Cost.** The log sees no cells, so rewriting equal values ends an address. An append under times that were stored ahead does that to the
+coordinate. Each array that is written has one more entry in the state, and each write updates it. That was not timed.
+A recovery that loses writes is not noted.
+
+**Tests.** `tests/python/test_served_versions.py` has random writes, appends and restarts, and reads every address that it has ever been given.
+Older tests that read overwritten or unwritten cells now ask `/current` first. So do the readers of the fault campaigns, for which a refusal
+is an error unless the address has moved on.
+
+## GDAL showed fill when it reaches no server
 
 No code of Upwell's runs then, so only what GDAL was told beforehand can make it fail. Its Zarr driver takes a chunk that it cannot open for an
 absent one. GDAL 3.12.3 read a mock server that sent the first of three chunks. The mock then closed each connection, refused it, or answered 502
@@ -40,7 +71,7 @@ as a proxy would. All three had the same outcome.
 
 | What the server had declared | GDAL |
 | --- | --- |
-| Zarr version 2 or 3, as now | Fill, and exit status 0 |
+| Zarr version 2 or 3 | Fill, and exit status 0 |
 | No fill value | Zeros |
 | A compressor | Fill, since it decodes nothing |
 | A checksum, or shards | It cannot open the array even while the server runs |
@@ -48,5 +79,13 @@ as a proxy would. All three had the same outcome.
 | That file at the array's own address | It does not find the array |
 | Kerchunk's `record_size` in `.zmetadata` | It looks for Parquet files instead of chunks, and this build has no driver for those |
 
-So no reply mends the address that GDAL's users have. A Kerchunk address would be a new feature beside it, with an entry for every chunk,
-and the old address would still show fill unless it refused GDAL altogether.
+So no reply mends a Zarr address, and GDAL now has a Kerchunk file at `/gdal/NAME.json`. It has an entry for every chunk, so it is limited to
+a million. Its references are relative, and name no host. `/zarr` still answers GDAL, so that its users' scripts keep working, but the manual
+no longer gives it.
+
+**Test.** `test_gdal_fails_once_it_reaches_no_server` cuts the server off at each request of a read in turn.
+
+## zarr 3.5 could not open a served dataset
+
+It asks for ranges of uncompressed chunks, and the server sent whole ones (`served_zarr_ignores_ranges`). Ranges are now served. The one byte
+that stands for a failure would be a valid answer to a range of one byte, so a failed request for a range has its real status.

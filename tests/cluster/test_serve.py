@@ -1,5 +1,6 @@
 """`upwell serve`: who may read through it, and that no failure passes for fill."""
 
+import re
 import shutil
 import ssl
 import sys
@@ -87,13 +88,25 @@ def test_a_failed_chunk_is_an_error_in_every_client(cluster, server, fault):
 
 @needs("gdal_translate")
 @pytest.mark.parametrize("fault", [drop, lose])
-def test_a_failed_chunk_is_an_error_in_gdal(cluster, server, fault, tmp_path):
-    assert server.gdal("/zarr/public/sst", tmp_path / "raw").returncode == 0
+@pytest.mark.parametrize("path", ["/gdal/public/sst.json", "/zarr/public/sst"])
+def test_a_failed_chunk_is_an_error_in_gdal(cluster, server, fault, tmp_path, path):
+    assert server.gdal(path, tmp_path / "raw").returncode == 0
     assert (tmp_path / "raw").read_bytes() == CELLS.tobytes()
     fault(cluster)
     for settings in ({}, {"GDAL_HTTP_USERAGENT": "QGIS/3"}):
-        failed = server.gdal("/zarr/public/sst", tmp_path / "raw", **settings)
-        assert failed.returncode != 0 and "public/sst/0.0" in failed.stderr
+        failed = server.gdal(path, tmp_path / "raw", **settings)
+        assert failed.returncode != 0
+        assert re.search(r"public/sst/0\.0|HTTP response code: (410|500)", failed.stderr)
+
+
+def test_an_address_stays_ended_after_a_restart(cluster, server):
+    cluster.connect()["public/sst"][0] = 0
+    address = server.current("/zarr/public/sst")
+    cluster.run("flush")
+    cluster.down()
+    cluster.up()
+    assert server.get("/zarr/public/sst/c/1/0")[0] == 410
+    assert server.get(f"{address}/c/1/0") == (200, CELLS[1].tobytes())
 
 
 def test_it_speaks_tls_with_a_certificate(cluster):

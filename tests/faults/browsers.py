@@ -1,5 +1,6 @@
 """Roles that read through `upwell serve`, with plain HTTP, and the check of a name's holders."""
 
+import functools
 import itertools
 import math
 import urllib.error
@@ -34,6 +35,22 @@ def fetch(url, token):
 
 
 class Browser(Client):
+    def at_current(self, path, read, token=None):
+        """Calls `read` with the prefix of the present address, and again if a write has ended it.
+        A refusal is an error only where the address is still the present one."""
+
+        def prefix():
+            address = fetch(f"{self.site.server}/current{path}", token or self.site.token)
+            return address.decode().strip().removesuffix(path)
+
+        now = prefix()
+        while True:
+            try:
+                return read(now)
+            except upwell.Dropped:
+                if now == (now := prefix()):
+                    raise
+
     def dap(self, group, indices, prefix=""):
         """One request for some of a group's arrays, by their numbers. All must be of float64."""
         spans = {n: [range(i.start, i.stop, i.step or 1) for i in at] for n, at in indices.items()}
@@ -62,7 +79,9 @@ class Browser(Client):
         at = [self.rng.randrange(n // each) for n, each in zip(scene.atoms, lengths, strict=True)]
         box = Box(0, *(slice(i * n, i * n + n) for i, n in zip(at, lengths, strict=True)), BOTH)
         with self.record.observe("read", by="zarr", **facts) as op:
-            self.note(op, box, self.chunk(f"{scene.name}/a0", at, scene.chunk, token))
+            name = f"{scene.name}/a0"
+            read = functools.partial(self.chunk, name, at, scene.chunk, token)
+            self.note(op, box, self.at_current(f"/zarr/{name}", read, token))
 
     def zarr_reader(self):
         while True:
@@ -76,7 +95,9 @@ class Browser(Client):
             count = self.rng.randint(1, len(self.arrays))
             boxes = [scene.draw(self.rng, array) for array in range(count)]
             with self.record.observe("read", by="dap") as op:
-                found = self.dap(scene.name, {box.array: scene.index(box) for box in boxes})
+                indices = {box.array: scene.index(box) for box in boxes}
+                read = functools.partial(self.dap, scene.name, indices)
+                found = self.at_current(f"/dap/{scene.name}", read)
                 op.facts["seen"] = [*itertools.chain(*map(scene.seen, boxes, found))]
             yield
 

@@ -77,26 +77,28 @@ class Server:
         driver = "zarr3" if version == 3 else "zarr"
         return tensorstore.open({"driver": driver, "kvstore": place, "context": once}).result()
 
-    def gdal(self, path, target, last=None, **variables):
-        """Copies a 2-d array to a file of raw cells. No request after `last` gets a reply."""
-        with _adding_token(self, last) as url:
-            words = ["gdal_translate", "-q", "-of", "ENVI", f'ZARR:"/vsicurl/{url}{path}"', target]
+    def gdal(self, path, target, cut=lambda request: False, **variables):
+        """Copies a 2-d array, at PATH or PATH:/ARRAY, to a file of raw cells. From the first request
+        that `cut` holds for, none gets a reply."""
+        with _adding_token(self, cut) as url:
+            file, _, array = path.partition(":")
+            source = f'ZARR:"/vsicurl/{url}{file}"' + f":{array}" * bool(array)
+            words = ["gdal_translate", "-q", "-of", "ENVI", source, target]
             # It looks for a coordinate x as far up as http://x/. The relay, its proxy, ends that.
             variables |= {"GDAL_HTTP_PROXY": url, "no_proxy": "127.0.0.1", "GDAL_HTTP_NETRC": "NO"}
             return tool(*words, check=False, **variables)
 
 
 @contextlib.contextmanager
-def _adding_token(server, last):
+def _adding_token(server, cut):
     """Relays to the server, so that a tool which may ask other hosts never has the token."""
     is_cut = threading.Event()
 
     class Relay(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
-            if is_cut.is_set():
-                return
-            if self.path == last:
+            if is_cut.is_set() or cut(f"{self.command} {self.path}"):
                 is_cut.set()
+                return
             if not self.path.startswith("/"):
                 self.send_error(404)
                 return

@@ -125,9 +125,9 @@ def test_cdo_knows_the_missing_cells_of_an_unpacked_series(server, store, name, 
 @pytest.mark.parametrize("view", ["", "/published"])
 def test_a_late_variable_is_served_without_its_withdrawn_cells(server, store, name, view):
     with_late_variable(store, name)["diag"][2] = 44
-    with server.netcdf(f"{view}/dap/{name}") as file:
+    with server.netcdf(server.current(f"{view}/dap/{name}")) as file:
         file.set_auto_mask(False)
-        for data in (file, server.zarr(f"{view}/zarr/{name}")):
+        for data in (file, server.zarr(server.current(f"{view}/zarr/{name}"))):
             np.testing.assert_array_equal(data["diag"][:, 0], [0, 12, 44, np.nan])
 
 
@@ -180,7 +180,7 @@ def test_groups_that_share_their_steps_open_as_a_tree(
     server, store, name, change, others, view, version
 ):
     change(run := tree_of_two_members(store, name, *others))
-    served = server.store(f"{view}/zarr/{name}")
+    served = server.store(server.current(f"{view}/zarr/{name}"))
     tree = xr.open_datatree(served, engine="zarr", zarr_format=version)
     xr.testing.assert_equal(tree.load(), xr.open_datatree(run, published=True).load())
 
@@ -222,7 +222,6 @@ def test_labels_that_change_during_a_request_fail_it(store, name, url, monkeypat
         protocol.answer(views.Query(store._session, address, "v[0][0]", ""))
 
 
-@pytest.mark.xfail(strict=True, reason="no request of Zarr says which read it belongs to")
 def test_one_zarr_read_of_several_chunks_is_one_version(server, store, name, monkeypatch):
     array = store.create_array(name, 2, "i4", chunks=(1,))
     array[:] = 1
@@ -235,13 +234,34 @@ def test_one_zarr_read_of_several_chunks_is_one_version(server, store, name, mon
         return chunk
 
     monkeypatch.setattr(type(served.store), "get", get_and_then_write)
-    with zarr.config.set({"async.concurrency": 1}):
-        assert len(set(served[:])) == 1
+    with zarr.config.set({"async.concurrency": 1}), pytest.raises(Exception, match="410"):
+        served[:]
 
 
 @needs("gdal_translate")
-@pytest.mark.xfail(strict=True, reason="GDAL takes a chunk that it cannot fetch for an absent one")
-def test_gdal_fails_once_it_reaches_no_server(server, store, name, tmp_path):
-    store.create_array(name, (3, 2), "f4", chunks=(1, 2))[...] = 1
-    done = server.gdal(f"/zarr/{name}", tmp_path / "raw", last=f"/zarr/{name}/0.0")
-    assert done.returncode != 0 or np.fromfile(tmp_path / "raw", "f4").tolist() == [1] * 6
+@pytest.mark.parametrize("path", ["/gdal/{}/a.json", "/gdal/{}.json:/a"])
+def test_gdal_fails_once_it_reaches_no_server(server, store, name, tmp_path, path):
+    store.create_array(f"{name}/a", (3, 2), "f4", chunks=(1, 2))[...] = 1
+    path, requests = path.format(name), []
+    assert server.gdal(path, tmp_path / "raw", cut=requests.append).returncode == 0
+    assert np.fromfile(tmp_path / "raw", "f4").tolist() == [1] * 6
+    for first_lost in set(requests):
+        done = server.gdal(path, tmp_path / "raw", cut=first_lost.__eq__)
+        assert done.returncode != 0 or np.fromfile(tmp_path / "raw", "f4").tolist() == [1] * 6
+        assert done.returncode != 0 or f"/{name}/a/" not in first_lost
+
+
+@needs("gdal_translate")
+def test_gdal_fails_once_it_cannot_fetch_a_coordinate(server, name, url, tmp_path):
+    coords = {"y": [10.0, 20.0, 30.0], "x": [1.0, 2.0]}
+    upwell.to_upwell(xr.Dataset({"a": (("y", "x"), np.ones((3, 2)))}, coords), url)
+    path = f"/gdal/{name}.json:/a"
+    assert server.gdal(path, tmp_path / "raw").returncode == 0
+    assert "map info" in (tmp_path / "raw.hdr").read_text()
+    assert server.gdal(path, tmp_path / "raw", cut=lambda request: "/y/" in request).returncode != 0
+
+
+def test_gdals_list_of_chunks_is_bounded(server, store, name):
+    store.create_array(name, (2000, 2000), "f4", chunks=(1, 1))
+    status, body = server.get(f"/gdal/{name}.json")
+    assert status == 400 and b"chunks" in body

@@ -228,10 +228,13 @@ def test_the_netcdf_tools_read_a_forecast(server, forecast, tmp_path):
 
 
 @needs("gdal_translate")
-def test_gdal_reads_an_array(server, store, name, tmp_path):
+@pytest.mark.parametrize(
+    "path", ["/gdal/{}/a%20b%23.json", "/gdal/{}.json:/a b%23", "/zarr/{}/a%20b%23"]
+)
+def test_gdal_reads_an_array(server, store, name, tmp_path, path):
     cells = np.random.default_rng(0).random((700, 900), "f4")
-    store.create_array(name, cells.shape, "f4", chunks=(512, 512))[...] = cells
-    assert server.gdal(f"/zarr/{name}", tmp_path / "raw").returncode == 0
+    store.create_array(f"{name}/a b#", cells.shape, "f4", chunks=(512, 512))[...] = cells
+    assert server.gdal(path.format(name), tmp_path / "raw").returncode == 0
     assert (tmp_path / "raw").read_bytes() == cells.tobytes()
 
 
@@ -245,7 +248,7 @@ def test_what_dap_cannot_hold_is_refused_by_name(server, store, name):
     for variable, reason in {"wave": "complex", "id": str(2**53 + 1), "text": "NUL"}.items():
         status, body = server.get(f"/dap/{name}.dods?{variable}")
         assert status == 400 and variable.encode() in body and reason.encode() in body
-    with server.netcdf(f"/dap/{name}#noprefetch") as file:
+    with server.netcdf(server.current(f"/dap/{name}") + "#noprefetch") as file:
         assert file.big == str(2**63 - 1)
         assert "wave" in file.upwell_not_served and "inner" in file.upwell_not_served
         assert file["gaps"][:].tolist() == [4, None]
@@ -284,13 +287,18 @@ def test_names_stay_text(server, store, name, odd):
 def test_one_dap_request_is_one_version(server, store, name):
     group = store.create_group(name)
     arrays = [group.create_array(key, 64, "i4", dims="n", chunks=(8,)) for key in "abc"]
-    done = threading.Event()
+    done, asked = threading.Event(), threading.Event()
 
     def write():
         for value in range(2**31):
             with store.transaction() as all_three:
                 for array in arrays:
                     all_three.write(array, ..., value)
+            if value % 2:  # So some requests are overtaken, and others are not.
+                for _ in range(2):
+                    asked.clear()
+                    while not (asked.wait(0.1) or done.is_set()):
+                        pass
             if done.is_set():
                 return
 
@@ -298,7 +306,11 @@ def test_one_dap_request_is_one_version(server, store, name):
     writer.start()
     try:
         while len(seen) < 20:
-            data = server.get(f"/dap/{name}.dods")[1].split(b"Data:\n")[1]
+            status, body = server.get(server.current(f"/dap/{name}") + ".dods")
+            asked.set()
+            if status == 410:
+                continue
+            data = body.split(b"Data:\n")[1]
             (value,) = np.unique(np.frombuffer(data, ">i4").reshape(3, 66)[:, 2:])
             seen.add(value)
     finally:
@@ -306,7 +318,7 @@ def test_one_dap_request_is_one_version(server, store, name):
         writer.join()
 
 
-def test_zarr_is_fresh_and_a_snapshot_is_not(server, store, ocean):
+def test_a_write_ends_an_address_but_not_a_snapshots(server, store, ocean):
     name, before = ocean.name, ocean[...]
     ocean.snapshot(f"{name}/before")
     frozen = f"/snapshots/{name}/before"
@@ -314,8 +326,10 @@ def test_zarr_is_fresh_and_a_snapshot_is_not(server, store, ocean):
     assert bits(live[...]) == bits(before)
     ocean[...] = -1
     ocean.resize(time=7, x=13)
-    assert (live[...] == -1).all()
-    assert bits(server.zarr(f"/zarr/{name}")[...]) == bits(ocean[...])
+    with pytest.raises(Exception, match="410"):
+        live[...]
+    live = server.zarr(server.current(f"/zarr/{name}"))
+    assert bits(live[...]) == bits(ocean[...])
     assert bits(kept[...]) == bits(before)
     with server.netcdf(f"{frozen}/dap/{name}") as file:
         assert bits(file[name][...]) == bits(before)
@@ -513,13 +527,10 @@ def test_an_address_outlasts_ordinary_work(server, store, name):
     run["t"].attrs.update(long_name="Temperature")
     run.create_array("mask", 3000, "i2", dims="x").attrs["scale_factor"] = 2.0
     run.delete("mask")
-    run["time"][1] = 6
-    run.unpublish(0)
-    run["time"][0] = 0
-    for hour in range(0, 36, 6):
+    for hour in range(24, 48, 6):
         run.append({"time": hour, "t": np.full(3000, hour + 0.5)})
     assert server.current(f"/dap/{name}") == f"/dap/{name}"
-    assert all(read()[0] == 0.5 for read in opened)
+    assert all(read()[0] == 0 for read in opened)
 
 
 def curved(shift=0.0):
@@ -543,10 +554,12 @@ def test_a_write_that_changes_any_coordinate_ends_the_address(server, store, nam
     upwell.to_upwell(curved(), store.url(name))
     upwell.to_upwell(curved(), store.url(name), mode="r+")
     store[name]["t"][...] = 5
-    assert server.get(chunk := f"/zarr/{name}/t/c/0/0")[0] == 200
+    cells = server.current(f"/dap/{name}") + ".dods?t"
+    assert server.get(cells)[0] == 200
     change(store[name])
-    assert server.get(f"/dap/{name}.dods?t")[0] == 410
-    assert server.get(server.current(f"/zarr/{name}") + chunk.partition(name)[2])[0] == 200
+    status, body = server.get(cells)
+    assert status == 410 and b"another dataset" in body
+    assert server.get(server.current(f"/zarr/{name}") + "/t/c/0/0")[0] == 200
 
 
 @pytest.mark.parametrize("dtype", ["f4", "i4"])
@@ -556,6 +569,7 @@ def test_a_coordinate_that_is_written_in_tiles_and_named_later(server, store, na
     lat[0, 0], lat[0, 1] = 1, 2
     run.create_array("t", (2, 2), "f4", dims=("y", "x")).attrs["coordinates"] = "lat"
     lat[1, 0], lat[1, 1] = 3, 4
+    run["t"][...] = 0
     assert server.get(f"/dap/{name}.dods?t")[0] == 200
     lat[0, 1] = 5
     assert server.get(f"/dap/{name}.dods?t")[0] == 410
@@ -574,11 +588,10 @@ def test_withdrawn_steps_are_left_out(server, store, name, steps_in_chunk):
         assert steps_in_chunk == 1 or array[2, 0] == 12  # Never fill.
 
     def datasets():
-        yield xr.open_dataset(server.with_password(f"/dap/{name}"), decode_times=False)
+        dap, path = (server.current(f"/{protocol}/{name}") for protocol in ("dap", "zarr"))
+        yield xr.open_dataset(server.with_password(dap), decode_times=False)
         for version in (2, 3):
-            yield xr.open_zarr(
-                server.store(f"/zarr/{name}"), zarr_format=version, decode_times=False
-            )
+            yield xr.open_zarr(server.store(path), zarr_format=version, decode_times=False)
 
     for data in datasets():
         assert data.time.values.tolist() == data.t[:, 0].values.tolist() == [0, 6]
@@ -590,16 +603,21 @@ def test_withdrawn_steps_are_left_out(server, store, name, steps_in_chunk):
 
 
 @pytest.mark.parametrize("calendar", ["standard", "noleap"])
-def test_an_address_outlasts_xarrays_updates(server, store, name, calendar):
+def test_an_address_outlasts_xarrays_additions_but_not_its_overwrites(
+    server, store, name, calendar
+):
     time = xr.date_range("2030-01-01", periods=6, calendar=calendar)
     data = xr.Dataset({"v": (("time", "x"), np.ones((6, 2)))}, {"time": time, "x": [1, 2]})
     url = store.url(name)
     upwell.to_upwell(data.isel(time=slice(0)), url)
     upwell.to_upwell(data, url, append_dim="time")
-    upwell.to_upwell(data.assign(w=data.v), url, mode="a")
+    upwell.to_upwell(data.rename(v="w"), url, mode="a")
+    assert xr.load_dataset(server.with_password(f"/dap/{name}")).w[2, 0] == 1
     upwell.to_upwell(data + 1, url, mode="r+")
     upwell.to_upwell(data.isel(time=[2]) + 2, url, region="auto")
-    assert xr.load_dataset(server.with_password(f"/dap/{name}")).v[2, 0] == 3
+    status, body = server.get(f"/dap/{name}.dods?v")
+    assert status == 410 and b"two versions" in body
+    assert xr.load_dataset(server.with_password(server.current(f"/dap/{name}"))).v[2, 0] == 3
 
 
 def test_hidden_names_are_not_served(server, store, name):
@@ -704,8 +722,10 @@ def test_a_large_reply_is_streamed_and_a_huge_one_refused(server, store, name):
 def test_a_reply_that_fails_halfway_is_an_error(server, store, name):
     array = store.create_array(name, 2**23, "i8")
     array[-1] = 2**53 + 1
-    with server.netcdf(f"/dap/{name}") as file, pytest.raises(RuntimeError):
-        file[name][:]
+    with server.netcdf(server.current(f"/dap/{name}")) as file:
+        assert file[name][0] == 0
+        with pytest.raises(RuntimeError):
+            file[name][:]
 
 
 def test_a_stride_may_end_on_the_last_cell(server, store, name):

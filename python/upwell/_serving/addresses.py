@@ -1,20 +1,20 @@
 """What an address names. It alone decides what is shown, so the server remembers no client.
 
 A client reads dates and attributes once and cells later, perhaps after opening the address again
-without saying so. So an address is refused for good once its name has come to mean something else.
+without saying so. So an address is refused for good once its name or its cells have changed.
 """
 
 import re
 from dataclasses import dataclass, replace
 from urllib.parse import quote, unquote
 
-from upwell._catalog import Contents
 from upwell.errors import Dropped
 
+GDAL_SUFFIX = ".json"  # By this, GDAL knows a Kerchunk file.
 _PATTERN = re.compile(
-    r"(?:(?P<current>/current)|/at/(?P<at>[0-9]{1,19}))?"
+    r"(?:(?P<current>/current)|/(?:at|(?P<exact>exactly))/(?P<at>[0-9]{1,19}))?"
     r"(?:(?P<published>/published)|(?P<window>/window)(?:/(?P<first>[0-9]{1,18}))?)?"
-    r"(?:/snapshots/(?P<snapshot>.+?))??/(?P<protocol>zarr|dap|index)/(?P<path>.*)"
+    r"(?:/snapshots/(?P<snapshot>.+?))??/(?P<protocol>zarr|dap|gdal|index)/(?P<path>.*)"
 )
 
 
@@ -33,6 +33,7 @@ class Address:
     first: int | None = None  # Of a window, the step that is shown as step zero.
     snapshot: str | None = None
     asks_current: bool = False  # Whether it asks for the address that is good now, and no data.
+    exact: bool = False  # Whether it also shows steps that are not complete, and any write ends it.
 
     @classmethod
     def parse(cls, raw_path: str) -> "Address | None":
@@ -47,19 +48,19 @@ class Address:
             int(found["first"] or 0) if found["window"] else None,
             found["snapshot"] and unquote(found["snapshot"]),
             bool(found["current"]),
+            bool(found["exact"]),
         )
+
+    @property
+    def dataset(self) -> str:
+        """The name of the array or group, if the path is no key within one."""
+        return self.path.removesuffix(GDAL_SUFFIX * (self.protocol == "gdal")).rstrip("/")
+
+    def of_dataset(self, name: str) -> "Address":
+        return replace(self, path=name + GDAL_SUFFIX * (self.protocol == "gdal"))
 
     def __str__(self) -> str:
         steps = "/published" * self.published if self.first is None else f"/window/{self.first}"
         snapshot = f"/snapshots/{quote(self.snapshot, safe='')}" if self.snapshot else ""
-        at = f"/at/{self.at}" if self.at else ""
+        at = f"/exactly/{self.at}" if self.exact else f"/at/{self.at}" * (self.at > 0)
         return f"{at}{steps}{snapshot}/{self.protocol}/{quote(self.path)}"
-
-    def check(self, found: Contents) -> None:
-        """Raises unless `found` is what this address has always shown."""
-        if found.reused_at > self.at:
-            raise Outdated(
-                f"{found.name!r} has been replaced, or its dates or units have changed, and an "
-                "address never shows another dataset",
-                replace(self, path=found.name, at=found.reused_at),
-            )

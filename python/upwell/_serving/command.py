@@ -19,8 +19,9 @@ DEFAULT_ADDRESS = "127.0.0.1:8390"
 MAX_DEFAULT_WORKERS = 4
 
 _HELP = """\
-Serves datasets read-only, as Zarr at /zarr/NAME and as OPeNDAP at /dap/NAME. Each caller sends its
-own token, as a Bearer header or as the password of Basic authentication.
+Serves datasets read-only, as Zarr at /zarr/NAME, as OPeNDAP at /dap/NAME, and for GDAL at
+/gdal/NAME.json. Each caller sends its own token, as a Bearer header or as the password of Basic
+authentication.
 
 Example:
   upwell serve --listen 127.0.0.1:8390

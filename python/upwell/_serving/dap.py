@@ -4,7 +4,7 @@ import contextlib
 import math
 import re
 import zlib
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import unquote
@@ -26,7 +26,8 @@ from upwell._serving.dap_types import (
     quoted,
     variable_names,
 )
-from upwell._serving.views import PLAIN_TEXT, Query, Reply, Steps, fetch_dated, read_cells
+from upwell._serving.versions import Shown, check_complete, check_meaning, check_unchanged
+from upwell._serving.views import PLAIN_TEXT, Query, Reply, Steps, read_cells
 from upwell.errors import (
     Dropped,
     InvalidArgument,
@@ -70,9 +71,9 @@ class _Dataset:
     """
 
     def __init__(self, query: Query, name: str) -> None:
-        self.address = query.address
+        self.query, self.address = query, query.address
         self.root, self.top = gather(query.session, name, levels=1)
-        self.address.check(self.root)
+        check_meaning(query, self.root)
         self.steps = Steps.of(self.root, self.address)
         arrays = self.root.ordered_arrays()
         variables = {
@@ -202,6 +203,19 @@ class _Dataset:
             raise Outdated(f"{error}, and a window's address does not move", moved) from None
         return size
 
+    def check_complete(self, selection: list[_Selected]) -> None:
+        for one in selection:
+            shown = Shown(self.address, one.variable.info, self.steps)
+            check_complete(self.query, self.root, shown, self._stored(one.variable, one.taken))
+
+    def check_unchanged(self, variables: Iterable[Variable]) -> None:
+        """They may be from an earlier listing."""
+        listed = {info.id: info for info in self.root.arrays.values()}
+        for variable in variables:
+            if (info := listed.get(variable.info.id)) is None:
+                raise Dropped(f"{variable.info.spec.name!r} has been deleted or renamed")
+            check_unchanged(self.query, self.root, info, self.steps)
+
     def data(
         self, selection: list[_Selected], open_array: Callable[[int], _native.Array]
     ) -> Iterator[Any]:
@@ -220,13 +234,18 @@ class _Dataset:
                 )
 
 
-def _in_snapshot(query: Query, name: str, live: _Dataset) -> Generator[Any, None, None]:
+def _in_snapshot(
+    query: Query, name: str, live: _Dataset, chosen: list[_Selected]
+) -> Generator[Any, None, None]:
     top = live.root.arrays[name.rpartition("/")[2]].id if live.root.lone else 0
     session = query.session.frozen(top, "" if top else live.top, None)
     try:
-        _Dataset(query, name)  # The name may have passed to another just before the snapshot.
+        # The name or the cells may have changed just before the snapshot.
+        _Dataset(query, name).check_unchanged(one.variable for one in chosen)
         dataset = _Dataset(replace(query, session=session), name)
-        selection = dataset.select(query.constraint)
+        frozen = {variable.info.id: variable for variable in dataset.variables.values()}
+        # Not the steps that have come since, which may not be complete.
+        selection = [replace(one, variable=frozen[one.variable.info.id]) for one in chosen]
         dataset.check(selection)
         yield from dataset.data(selection, session.open_array)
     finally:
@@ -238,16 +257,17 @@ def _data(query: Query, name: str) -> Reply:
     dataset = _Dataset(query, name)
     selection = dataset.select(query.constraint)
     is_small = dataset.check(selection) <= BLOCK_BYTES
+    dataset.check_complete(selection)
     if is_small and len(selection) == 1 and not query.address.published:
         # Clients mostly ask for this. One read is atomic without a snapshot's two commits.
         with contextlib.suppress(ShapeChanged):
             parts = [
                 *dataset.data(selection, lambda id_: shared_handle(query.session, id_)._native)
             ]
-            # Its labels may have changed since the listing, and the cells with them.
-            query.address.check(fetch_dated(query.session, name, levels=1))
+            # Its labels or its cells may have changed since the listing.
+            _Dataset(query, name).check_unchanged([selection[0].variable])
             return Reply("application/octet-stream", parts)
-    rest, start, size = _in_snapshot(query, name, dataset), [], 0
+    rest, start, size = _in_snapshot(query, name, dataset, selection), [], 0
     for part in rest:
         start.append(part)
         if (size := size + len(part)) > BLOCK_BYTES:
@@ -262,6 +282,7 @@ def answer(query: Query) -> Reply:
     if request == "dods":
         return _data(query, name)
     dataset = _Dataset(query, name)
+    dataset.check_unchanged(dataset.variables.values())
     if request == "das":
         return Reply(PLAIN_TEXT, [dataset.attributes()])
     text = dataset.structure(dataset.select(query.constraint))

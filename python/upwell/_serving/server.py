@@ -16,7 +16,7 @@ from urllib.parse import quote
 from aiohttp import BasicAuth, web
 
 from upwell import errors
-from upwell._serving import callers, dap, views, zarr_store
+from upwell._serving import callers, dap, kerchunk, versions, zarr_store
 from upwell._serving.addresses import Address, Outdated
 from upwell._serving.dap_types import is_netcdf
 from upwell._serving.views import PLAIN_TEXT, Query, Reply
@@ -27,7 +27,12 @@ SEND_BYTES = 1 << 20
 SEND_TIMEOUT_S = 60  # A client that takes less than SEND_BYTES in this time is cut off.
 MAX_REQUEST_LINE_BYTES = 64 << 10
 
-_PROTOCOLS = {"zarr": zarr_store.answer, "dap": dap.answer, "index": views.index}
+_PROTOCOLS = {
+    "zarr": zarr_store.answer,
+    "dap": dap.answer,
+    "gdal": kerchunk.answer,
+    "index": versions.index,
+}
 _HEEDFUL_CLIENTS = re.compile(
     r"Python/\S+ aiohttp/|python-(httpx|requests)/|tensorstore/|object_store/|curl/|Wget/"
 )
@@ -60,7 +65,7 @@ def _token(request: web.BaseRequest) -> str:
 
 def _answer(endpoint: Endpoint, token: str, target: Address, *details: str) -> Reply:
     def use(session: Session) -> Reply:
-        answer = views.current if target.asks_current else _PROTOCOLS[target.protocol]
+        answer = versions.current if target.asks_current else _PROTOCOLS[target.protocol]
         return answer(Query(session, target, *details))
 
     if target.path.startswith("."):  # The cluster does not note when such names are used again.
@@ -79,8 +84,9 @@ def _heeds_statuses(request: web.BaseRequest) -> bool:
     """GDAL shows fill for a chunk with any status but 200. Programs that embed it give it other
     names, or none, so the clients that are known to differ are listed. It always sends Accept.
 
-    It does not do so after asking for a range, where one byte could be a valid answer."""
-    if "Range" in request.headers:
+    It asks for no range, to which one byte could be a valid answer. Until it has sent its token,
+    it needs the true status."""
+    if "Range" in request.headers or "Authorization" not in request.headers:
         return True
     agent = request.headers.get("User-Agent", "")
     return "Accept" not in request.headers or bool(_HEEDFUL_CLIENTS.match(agent))
@@ -98,7 +104,7 @@ def _failure(request: web.BaseRequest, target: Address, error: Exception) -> web
         body = dap.error_body(status, str(error))
     elif zarr_store.is_chunk(target.path):
         status = 410 if status == 404 else status
-        if "Authorization" in request.headers and not _heeds_statuses(request):
+        if target.protocol == "zarr" and not _heeds_statuses(request):
             headers["Upwell-Error"] = f"{status} {quote(body[:1000], ' ,:/')}"
             status, body = 200, zarr_store.NOT_A_CHUNK
     # Of a failure, most Python clients show only this line.
@@ -159,7 +165,7 @@ async def _send(request: web.BaseRequest, target: Address, reply: Reply) -> web.
     if reply.cookie:
         response.set_cookie(_COOKIE, reply.cookie)
     parts, rest = [memoryview(part) for part in reply.start], reply.rest
-    if target.protocol == "zarr":
+    if target.protocol in ("zarr", "gdal"):
         parts = [_asked_range(request, response, *parts)]
     if rest is None:
         response.content_length = sum(map(len, parts))

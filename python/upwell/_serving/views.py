@@ -1,6 +1,5 @@
 """What both protocols share: a request, its reply, and the steps that an address shows."""
 
-import contextlib
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -9,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from upwell import _native
-from upwell._catalog import Contents, join
+from upwell._catalog import Contents
 from upwell._files.gathering import with_coordinates
 from upwell._serving.addresses import Address
 from upwell._session import Session
@@ -119,18 +118,18 @@ class Steps:
     def check(self, info: _native.ArrayInfo, taken: Sequence[range]) -> None:
         """Raises if a step is dropped or not shown, so that a reply fails before it has begun."""
         for run in info.dropped:
-            if _count_in(taken[info.order_dim], range(run.start, run.stop)):
+            if count_in(taken[info.order_dim], range(run.start, run.stop)):
                 raise Dropped(f"steps {run.start}:{run.stop} of {info.spec.name!r} were dropped")
         axis = self.axis(info)
         if axis is not None and len(taken[axis]) > sum(
-            _count_in(taken[axis], run) for run in self.shown
+            count_in(taken[axis], run) for run in self.shown
         ):
             raise OutOfRange(
                 f"some of those steps of {info.spec.name!r} are withdrawn or not published"
             )
 
 
-def _count_in(steps: range, run: range) -> int:
+def count_in(steps: range, run: range) -> int:
     def before(end: int) -> int:
         return len(range(steps.start, min(end, steps.stop), steps.step))
 
@@ -152,31 +151,3 @@ def fetch_dated(session: Session, name: str, levels: int | None = None) -> Conte
     if session.snapshot is not None:
         return found
     return replace(found, reused_at=with_coordinates(session, found)[0].reused_at)
-
-
-def _now(address: Address, found: Contents) -> Address:
-    """The same kind of address, for what `found` is now."""
-    first = None if address.first is None else Steps.of(found, address).first_kept
-    return replace(address, path=found.name, at=found.reused_at, first=first)
-
-
-def current(query: Query) -> Reply:
-    found = fetch_dated(query.session, query.address.path.rstrip("/"))
-    return Reply(PLAIN_TEXT, [f"{_now(query.address, found)}\n".encode()])
-
-
-def index(query: Query) -> Reply:
-    """A line for each array and group directly in a group, with its addresses."""
-    group, lines = Contents.fetch(query.session, query.address.path.rstrip("/"), levels=1), []
-    zarr, dap = (replace(query.address, protocol=protocol) for protocol in ("zarr", "dap"))
-    for name in sorted([*group.groups, *group.arrays]):
-        if (path := group.name if group.lone else join(group.name, name)).startswith("."):
-            continue
-        with contextlib.suppress(NotFound):  # It has gone meanwhile.
-            found = fetch_dated(query.session, path)
-            kinds = [
-                _now(kind, found) for kind in (zarr, dap, replace(dap, published=True, first=0))
-            ]
-            kinds += [replace(query.address, path=path, at=0)] * (not found.lone)
-            lines.append("  ".join(map(str, kinds)) + "\n")
-    return Reply(PLAIN_TEXT, ["".join(lines).encode()])

@@ -29,6 +29,7 @@ from upwell._files.outgoing import plain
 from upwell._fills import fill_of
 from upwell._serving.callers import shared_handle
 from upwell._serving.unpacking import Unpacked
+from upwell._serving.versions import Shown, check_complete, check_meaning, check_unchanged
 from upwell._serving.views import Query, Reply, Steps, fetch_dated, read_cells
 from upwell._spec import shape_of
 from upwell._steps import blank, stale_steps
@@ -160,7 +161,7 @@ def _spelled(path: str) -> str:
 
 def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str, Any]]:
     """Those of a group and all below it, at one version, by their relative paths."""
-    query.address.check(top := fetch_dated(query.session, name))
+    check_meaning(query, top := fetch_dated(query.session, name))
     groups = dict(top.walk())
     if sum(len(group.arrays) for group in groups.values()) > MAX_CONSOLIDATED_ARRAYS:
         raise LimitExceeded(
@@ -169,7 +170,9 @@ def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str
     found, steps = {}, Steps.in_tree(top, query.address)
     for path, group in groups.items():
         found[path] = _group_documents(group, version)
+        own = Steps.of(group, query.address)
         for last, info in group.ordered_arrays().items():
+            check_unchanged(query, top, info, own)
             found[join(path, last)] = _array_documents(query, info, steps[path], version)
     for path in found:
         zarr_target.check_name(path)
@@ -181,7 +184,7 @@ def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str
 def _steps_beside(query: Query, array: Contents) -> Steps:
     """An array shows the steps of its group, as it does in that group's metadata. Raises if the
     address does not name that array."""
-    query.address.check(array)
+    check_meaning(query, array)
     if not (query.address.published or any(info.withdrawn for info in array.arrays.values())):
         return Steps()
     if parent := array.name.rpartition("/")[0]:
@@ -192,12 +195,23 @@ def _steps_beside(query: Query, array: Contents) -> Steps:
     return Steps.of(array, query.address)
 
 
+def _check_since(query: Query, array: Contents, steps: Steps) -> None:
+    """Lists the array again, and raises if its labels or its cells have changed."""
+    check_meaning(query, now := fetch_dated(query.session, array.name, levels=0))
+    for info in now.arrays.values():
+        check_unchanged(query, now, info, steps)
+
+
+def _lone_documents(query: Query, array: Contents, version: int) -> dict[str, Any]:
+    (info,), steps = array.arrays.values(), _steps_beside(query, array)
+    _check_since(query, array, steps)
+    return _array_documents(query, info, steps, version)
+
+
 def _document(query: Query, name: str, wanted: str) -> Any:
     node, version = Contents.fetch(query.session, name, levels=0), 3 if wanted == "zarr.json" else 2
     if node.lone:
-        query.address.check(fetch_dated(query.session, name, levels=0))
-        (info,) = node.arrays.values()
-        return _array_documents(query, info, _steps_beside(query, node), version).get(wanted)
+        return _lone_documents(query, node, version).get(wanted)
     if wanted == "zarr.json":
         tree = {path: own[wanted] for path, own in _tree_documents(query, name, 3).items()}
         root = tree.pop("")
@@ -208,6 +222,13 @@ def _document(query: Query, name: str, wanted: str) -> Any:
         files = {join(path, key): text for path, own in tree.items() for key, text in own.items()}
         return {"zarr_consolidated_format": 1, "metadata": files}
     return _group_documents(node, 2).get(wanted)
+
+
+def version_2_documents(query: Query, name: str) -> dict[str, dict[str, Any]]:
+    """Those of an array, or of a group and all below it, by their relative paths."""
+    if (node := Contents.fetch(query.session, name, levels=0)).lone:
+        return {"": _lone_documents(query, node, 2)}
+    return _tree_documents(query, name, 2)
 
 
 def is_chunk(path: str) -> bool:
@@ -244,10 +265,10 @@ def _within(position: list[int], chunks: list[int], ends: Sequence[int]) -> list
     return [range(at * length, min((at + 1) * length, end)) for at, length, end in spans]
 
 
-def _shown_chunk(query: Query, node: Contents, position: list[int]) -> list[int]:
+def _shown_chunk(query: Query, node: Contents, own: Steps, position: list[int]) -> list[int]:
     """The chunk's shape. Raises unless the array's group shows it, or a tree above does: the
     request does not say which of them its client has opened."""
-    (info,), own = node.arrays.values(), _steps_beside(query, node)
+    (info,) = node.arrays.values()
     chunks = _chunks(query, info, own)
 
     def check(steps: Steps) -> list[int]:
@@ -255,6 +276,13 @@ def _shown_chunk(query: Query, node: Contents, position: list[int]) -> list[int]
         if len(position) != len(shape) or not all(shown := _within(position, chunks, shape)):
             raise OutOfRange(f"{node.name!r} has the shape {shape}, and so no chunk {position}")
         steps.check(info, shown)
+        array, taken = (
+            Shown(query.address, info, own, steps),
+            _within(position, chunks, shape_of(info.spec)),
+        )
+        if taken and query.address.snapshot is None:
+            taken[info.order_dim] = array.known(taken[info.order_dim])
+        check_complete(query, node, array, taken)
         return chunks
 
     try:
@@ -266,12 +294,12 @@ def _shown_chunk(query: Query, node: Contents, position: list[int]) -> list[int]
         raise
 
 
-def _cells(query: Query, node: Contents, position: list[int]) -> tuple[Any, list[int]]:
+def _cells(query: Query, node: Contents, own: Steps, position: list[int]) -> tuple[Any, list[int]]:
     """What a chunk holds within the array's shape, and the chunk's own shape."""
     (info,) = node.arrays.values()
     shape = shape_of(info.spec)
     position = [] if not shape and position == [0] else position  # A scalar, in version 2.
-    chunks = _shown_chunk(query, node, position)
+    chunks = _shown_chunk(query, node, own, position)
     # A client that knew a longer shape must not get fill for the steps that were then withdrawn.
     array, taken = shared_handle(query.session, info.id), _within(position, chunks, shape)
     with contextlib.suppress(ShapeChanged):
@@ -279,16 +307,17 @@ def _cells(query: Query, node: Contents, position: list[int]) -> tuple[Any, list
             return read_cells(array._native, info, taken), chunks
     cells = np.asarray(array[(*(slice(span.start, span.stop) for span in taken), ...)])
     # It may have been withdrawn and written again meanwhile.
-    _shown_chunk(query, now := Contents.fetch(query.session, node.name, levels=0), position)
+    now = Contents.fetch(query.session, node.name, levels=0)
+    _shown_chunk(query, now, _steps_beside(query, now), position)
     stale = {step for one in (info, *now.arrays.values()) for step in stale_steps(one)}
     return blank(cells, info.spec, taken, [*stale]), chunks
 
 
 def _chunk(query: Query) -> Any:
     node, key = _find_chunk(query)
-    cells, chunks = _cells(query, node, [*map(int, re.findall(_NUMBER, key))])
-    # Its labels may have changed since the listing, and the cells with them.
-    query.address.check(fetch_dated(query.session, node.name, levels=0))
+    own = _steps_beside(query, node)
+    cells, chunks = _cells(query, node, own, [*map(int, re.findall(_NUMBER, key))])
+    _check_since(query, node, own)
     (info,) = node.arrays.values()
     form = _form(_Coding(info.spec))
     if cells.shape != tuple(chunks):
