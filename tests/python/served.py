@@ -78,8 +78,8 @@ class Server:
         return tensorstore.open({"driver": driver, "kvstore": place, "context": once}).result()
 
     def gdal(self, path, target, cut=lambda request: False, **variables):
-        """Copies a 2-d array, at PATH or PATH:/ARRAY, to a file of raw cells. From the first request
-        that `cut` holds for, none gets a reply."""
+        """Copies a 2-d array, at PATH or PATH:/ARRAY, to a file of raw cells. From the first
+        request that `cut` holds for, none gets a reply."""
         with _adding_token(self, cut) as url:
             file, _, array = path.partition(":")
             source = f'ZARR:"/vsicurl/{url}{file}"' + f":{array}" * bool(array)
