@@ -1,12 +1,17 @@
 #include "log/write_marks.h"
 
 #include <algorithm>
+#include <array>
 
 namespace upwell {
 namespace {
 
 // Further steps wait to be complete until all before them are, since a run is never forgotten.
 constexpr std::size_t kMaxCompleteRuns = 8;
+
+// A packed array is served unpacked, so these decide the values of its cells.
+constexpr std::array kUnpackingKeys = {"scale_factor",  "add_offset", "_Unsigned", "_FillValue",
+                                       "missing_value", "valid_min",  "valid_max", "valid_range"};
 
 std::int64_t LengthInSteps(const ArrayEntry& array) {
   return array.spec.shape[array.layout->order_dim];
@@ -100,9 +105,17 @@ void NoteUnpublished(pb::WriteMarks& marks, const ArrayEntry& before, std::int64
   Complete(marks, 0, stop);
 }
 
+bool UnpacksOtherwise(const ArrayEntry& before, const ArrayEntry& after) {
+  Attributes old = before.attributes.Unpack();
+  Attributes now = after.attributes.Unpack();
+  return (now.contains("scale_factor") || now.contains("add_offset")) &&
+         std::ranges::any_of(kUnpackingKeys, [&](const char* key) { return old[key] != now[key]; });
+}
+
 void NoteEditOfCells(LogState& state, const Catalog& catalog, const pb::Edit& edit) {
   const ArrayId id{edit.unpublish().array() | edit.publish().array() | edit.take().array() |
-                   edit.attach().array()};  // An edit is of one kind.
+                   edit.attach().array() |
+                   edit.set_attributes().array()};  // An edit is of one kind.
   const auto before = catalog.Find(id);
   const auto after = state.catalog->Find(id);
   if (!before || !after) return;
@@ -119,6 +132,11 @@ void NoteEditOfCells(LogState& state, const Catalog& catalog, const pb::Edit& ed
         after->source->stop() > (before->source ? before->source->stop() : 0) &&
         edit.attach().start() < before->spec.shape[after->source->axis()];
     if ((before->steps.late && shows_others) || covers_fill) ChangeEveryCell(marks, state.version);
+    if (edit.has_set_attributes() && UnpacksOtherwise(*before, *after)) {
+      marks.set_changed_at(Raw(state.version));
+      if (!marks.complete().empty() || !before->published.runs().empty())
+        ChangeEveryCell(marks, state.version);
+    }
     if (edit.has_attach()) Complete(marks, 0, LengthInSteps(*after));
   });
 }

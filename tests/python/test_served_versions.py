@@ -1,5 +1,6 @@
 """An address of `upwell serve` gives one version of each cell, and outlasts what changes none."""
 
+import contextlib
 import random
 
 import numpy as np
@@ -26,6 +27,12 @@ def cells_at(server, prefix, protocol, name, step, half):
         cells = np.frombuffer(body[:8], "<i4")
     assert status in (200, 400, 410), body
     return cells.tolist() if status == 200 else None
+
+
+@pytest.fixture
+def closing():
+    with contextlib.ExitStack() as stack:
+        yield stack
 
 
 def new_run(store, name, length):
@@ -133,19 +140,20 @@ def write_under_stored_times(run, step):
         (write_under_stored_times, 6),
     ],
 )
-def test_a_reader_of_published_steps_outlasts_later_steps(server, store, name, model, length):
+def test_a_reader_of_published_steps_outlasts_later_steps(
+    server, store, name, model, length, closing
+):
     run, opened = new_run(store, name, length), []
     for step in range(6):
         model(run, step)
         opened.append(xr.open_zarr(server.store(f"/published/zarr/{name}"), zarr_format=3))
-        address = server.with_password(f"/published/dap/{name}#noprefetch")
-        opened.append(xr.open_dataset(address, cache=False))
+        opened.append(closing.enter_context(server.netcdf(f"/published/dap/{name}#noprefetch")))
     for number, data in enumerate(opened):
-        assert data.v[:, 3].values.tolist() == [*range(number // 2 + 1)]
+        assert np.asarray(data["v"][:, 3]).tolist() == [*range(number // 2 + 1)]
     run["v"][5, 0] = 9
     for data in opened[-2:]:
         with pytest.raises(Exception, match=r"410|NetCDF"):
-            data.v.load()
+            np.asarray(data["v"][0])
 
 
 def test_an_address_from_after_a_restart_outlasts_its_steps(server, store, name):
@@ -180,3 +188,16 @@ def test_an_address_of_a_version_to_come_is_refused(server, store, name):
     for key in (f"/zarr/{name}/v/c/0/0", f"/dap/{name}.dods?v", f"/gdal/{name}.json"):
         assert server.get(key)[0] == 200
         assert server.get(f"/at/{2**62}{key}")[0] == 400
+
+
+@pytest.mark.parametrize("key", ["valid_max", "missing_value"])
+def test_an_attribute_that_masks_a_packed_cell_ends_the_address(server, store, name, key):
+    array = store.create_array(name, 2, "i2", attrs={"scale_factor": 0.5})
+    array.attrs["valid_min"] = np.int16(0)
+    array[:] = [2, 4]
+    opened = server.zarr(f"/zarr/{name}")
+    assert opened[:].tolist() == [1, 2]
+    array.attrs[key] = np.int16(3 if key == "valid_max" else 4)
+    with pytest.raises(Exception, match="410"):
+        opened[:]
+    np.testing.assert_array_equal(server.zarr(server.current(f"/zarr/{name}"))[:], [1, np.nan])
