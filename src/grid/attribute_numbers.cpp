@@ -1,9 +1,11 @@
 #include "grid/attribute_numbers.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstring>
 #include <nlohmann/json.hpp>
@@ -13,8 +15,12 @@
 namespace upwell {
 namespace {
 
+// A client's text may be nested more deeply than a node's stack could follow.
+constexpr int kMaxNumberDepth = 16;
+
 // From JSON as python/upwell/_attributes.py writes it.
-void CollectNumbers(const nlohmann::json& value, AttributeNumbers& numbers) {
+void CollectNumbers(const nlohmann::json& value, AttributeNumbers& numbers, int depth = 0) {
+  if (depth > kMaxNumberDepth) return;
   if (value.is_number_unsigned()) {
     numbers.push_back(value.get<std::uint64_t>());
   } else if (value.is_number_integer()) {
@@ -22,17 +28,20 @@ void CollectNumbers(const nlohmann::json& value, AttributeNumbers& numbers) {
   } else if (value.is_number_float()) {
     numbers.push_back(value.get<double>());
   } else if (value.is_array()) {
-    for (const auto& item : value) CollectNumbers(item, numbers);
+    for (const auto& item : value) CollectNumbers(item, numbers, depth + 1);
   } else if (value.contains("value")) {
-    CollectNumbers(value["value"], numbers);
+    CollectNumbers(value["value"], numbers, depth + 1);
   } else if (value.contains("hex") && value["hex"].is_string() && value.contains("dtype")) {
-    const std::string bytes = absl::HexStringToBytes(value["hex"].get<std::string>());
+    const std::string hex = value["hex"].get<std::string>();
+    if (!std::ranges::all_of(hex, absl::ascii_isxdigit)) return;
+    const std::string bytes = absl::HexStringToBytes(hex);
     const auto add = [&]<typename Float>(Float number) {
       for (std::size_t at = 0; at + sizeof number <= bytes.size(); at += sizeof number) {
         std::memcpy(&number, &bytes[at], sizeof number);
         numbers.push_back(number);
       }
     };
+    if (value["dtype"] == "<f2") add(_Float16{});
     if (value["dtype"] == "<f4") add(float{});
     if (value["dtype"] == "<f8") add(double{});
   }

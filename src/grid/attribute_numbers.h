@@ -1,4 +1,4 @@
-// Reads the attributes that hold numbers.
+// Reads the attributes that hold numbers. The log judges by them, so a change needs a new level.
 #pragma once
 
 #include <optional>

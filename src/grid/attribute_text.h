@@ -12,10 +12,11 @@ namespace upwell {
 inline std::string TextOf(const Attributes& attributes, const std::string& key) {
   const auto found = attributes.find(key);
   if (found == attributes.end()) return "";
-  auto value = nlohmann::json::parse(found->second, nullptr, /*allow_exceptions=*/false);
+  const auto value = nlohmann::json::parse(found->second, nullptr, /*allow_exceptions=*/false);
   if (value.is_discarded()) return found->second;
-  if (value.is_object() && value.contains("value")) value = value["value"];  // NumPy's text.
-  return value.is_string() ? value.get<std::string>() : "";
+  // NumPy's text. It is not copied, since a copy takes a stack as deep as the text is nested.
+  const auto& text = value.is_object() && value.contains("value") ? value["value"] : value;
+  return text.is_string() ? text.get<std::string>() : "";
 }
 
 }  // namespace upwell

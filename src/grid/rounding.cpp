@@ -4,9 +4,11 @@
 #include <array>
 #include <cstring>
 #include <limits>
+#include <type_traits>
 
 #include "base/status.h"
 #include "grid/attribute_numbers.h"
+#include "grid/attribute_text.h"
 
 namespace upwell {
 namespace {
@@ -16,6 +18,20 @@ int FractionBitsOf(std::string_view dtype) {
   if (dtype == "float16") return 10;
   if (dtype == "float32") return 23;
   return dtype == "float64" ? 52 : 0;
+}
+
+std::uint64_t BitsOf(std::string_view cell) {
+  std::uint64_t bits = 0;
+  std::memcpy(&bits, cell.data(), cell.size());
+  return bits;
+}
+
+// An integer that compares as the float does.
+template <typename Bits>
+auto RankOf(Bits bits) {
+  using Rank = std::make_signed_t<Bits>;
+  const auto magnitude = static_cast<Rank>(bits & std::numeric_limits<Rank>::max());
+  return static_cast<Rank>(static_cast<Rank>(bits) < 0 ? -magnitude : magnitude);
 }
 
 }  // namespace
@@ -30,20 +46,31 @@ Status CheckKeptBits(const ArraySpec& spec) {
                *spec.keep_bits);
 }
 
+bool HoldsTimesOrLabels(const ArraySpec& spec) {
+  return spec.dims == std::vector{spec.name.substr(spec.name.rfind('/') + 1)} ||
+         TextOf(spec.attributes, "units").find(" since ") != std::string::npos ||
+         TextOf(spec.attributes, "dtype").starts_with("timedelta64");
+}
+
+bool SparedCells::Includes(const SparedCells& other) const {
+  return std::ranges::includes(markers, other.markers) &&
+         std::ranges::includes(limits, other.limits);
+}
+
 Rounding::Rounding(const ArraySpec& spec)
     : cell_bytes_(spec.fill_value.size()),
       fraction_bits_(FractionBitsOf(spec.dtype)),
       dropped_bits_(fraction_bits_ - spec.keep_bits.value_or(fraction_bits_)) {
   if (dropped_bits_ == 0) return;
-  const auto spare = [&](const std::optional<std::string>& cell) {
-    std::uint64_t bits = 0;
-    if (cell) std::memcpy(&bits, cell->data(), cell_bytes_);
-    if (bits != 0 && std::ranges::count(markers_, bits) == 0) markers_.push_back(bits);
-  };
-  spare(spec.fill_value);
-  for (const char* key : {"_FillValue", "missing_value"}) {
-    for (const long double number : NumbersOf(spec.attributes, key))
-      spare(CellEqualTo(number, spec.dtype, /*rounds=*/true));
+  spared_.markers.insert(BitsOf(spec.fill_value));
+  for (const std::string& cell : MarkersOf(spec.attributes, spec.dtype))
+    spared_.markers.insert(BitsOf(cell));
+  // No cell lies between a limit and the nearest cell, so readers may compare with either.
+  for (const char* key : {"valid_min", "valid_max", "valid_range"}) {
+    for (const long double number : NumbersOf(spec.attributes, key)) {
+      if (const auto cell = CellEqualTo(number, spec.dtype, /*rounds=*/true))
+        spared_.limits.insert(BitsOf(*cell));
+    }
   }
 }
 
@@ -61,10 +88,19 @@ void Rounding::ApplyTo(std::span<std::byte> cells) const {
     std::memcpy(given.data(), &cells[at], count * sizeof(Bits));
     for (std::size_t i = 0; i < count; ++i)
       rounded[i] = (given[i] & kMagnitude) > infinity ? given[i] : (given[i] + half) & kept;
-    for (const std::uint64_t wide : markers_) {
+    for (const std::uint64_t wide : spared_.markers) {
       const auto marker = static_cast<Bits>(wide);
       for (std::size_t i = 0; i < count; ++i)
         rounded[i] = given[i] == marker || rounded[i] == marker ? given[i] : rounded[i];
+    }
+    for (const std::uint64_t wide : spared_.limits) {
+      const auto limit = RankOf(static_cast<Bits>(wide));
+      for (std::size_t i = 0; i < count; ++i) {
+        const auto from = RankOf(given[i]);
+        const auto to = RankOf(rounded[i]);
+        const bool touches = std::min(from, to) <= limit && limit <= std::max(from, to);
+        rounded[i] = touches ? given[i] : rounded[i];
+      }
     }
     std::memcpy(&cells[at], rounded.data(), count * sizeof(Bits));
   }

@@ -3,8 +3,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <set>
 #include <span>
-#include <vector>
 
 #include "upwell/array_spec.h"
 #include "upwell/result.h"
@@ -14,13 +14,27 @@ namespace upwell {
 // Whether the spec's type can keep that many bits, if it names any.
 Status CheckKeptBits(const ArraySpec& spec);
 
-// Ties go away from zero. NaN and the cells that mean "no value" stay as they are, and so does a
-// value that would become one of them. Rounding again changes nothing.
+// Whether it holds times or the labels of a dimension, which must not be rounded.
+bool HoldsTimesOrLabels(const ArraySpec& spec);
+
+// The cells that decide what is missing, each as the bits of a number of the array's type.
+struct SparedCells {
+  std::set<std::uint64_t> markers;  // The fill value, `_FillValue` and `missing_value`.
+  std::set<std::uint64_t> limits;   // `valid_min`, `valid_max` and `valid_range`.
+
+  bool Includes(const SparedCells& other) const;
+};
+
+// Ties go away from zero. NaN stays as it is, and so does a value that would reach or leave a
+// marker, or reach, leave or cross a limit. Rounding again changes nothing.
 class Rounding {
  public:
   Rounding() = default;  // Keeps every bit.
   // Requires a checked spec, with its attributes.
   explicit Rounding(const ArraySpec& spec);
+
+  // Empty only if it keeps every bit. The log judges by this, so a change needs a new level.
+  const SparedCells& spared() const { return spared_; }
 
   void Apply(std::span<std::byte> cells) const;
 
@@ -31,7 +45,7 @@ class Rounding {
   std::size_t cell_bytes_ = 0;
   int fraction_bits_ = 0;
   int dropped_bits_ = 0;
-  std::vector<std::uint64_t> markers_;
+  SparedCells spared_;
 };
 
 }  // namespace upwell

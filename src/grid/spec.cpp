@@ -115,8 +115,8 @@ Status Complete(ArraySpec& spec) {
   if (spec.partition.empty()) spec.partition = DefaultPartition(spec);
   if (spec.keep_bits && spec.attached)
     return Invalid("the cells of attached files cannot be rounded");
-  if (spec.keep_bits && spec.dims == std::vector{spec.name.substr(spec.name.rfind('/') + 1)})
-    return Invalid("the labels of a dimension cannot be rounded");
+  if (spec.keep_bits && HoldsTimesOrLabels(spec))
+    return Invalid("times, and the labels of a dimension, cannot be rounded");
   return {};
 }
 

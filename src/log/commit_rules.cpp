@@ -74,6 +74,7 @@ Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const C
   write_.parts.clear();
   write_.shards.clear();
   watched_.clear();
+  rounded_ = {};
   chunks_ = 0;
   if (!change.prepared_ids().empty()) {
     UPWELL_LET(prepared, UnpackPrepared(change));
@@ -109,6 +110,7 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
     UPWELL_TRY(rights.CheckWriteFound(array->spec.name));
     UPWELL_LET(box, DecodeBox(part.box()));
     UPWELL_TRY(array->Admits(box));
+    UPWELL_TRY(rounded_.Check(state.level, *array, part));
     if (array->original != ArrayId{})
       UPWELL_TRY(CheckClaimed(catalog, *array, box, staged.claim_key()));
     const Cuts cuts(*array->layout, box);

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "log/rounding_rules.h"
 #include "log/state.h"
 
 namespace upwell {
@@ -49,6 +50,7 @@ class WriteChecker {
   std::int64_t chunks_ = 0;
   std::vector<ShardId> staged_shards_;
   std::vector<ArrayId> watched_;
+  RoundedWriteChecker rounded_;
   CommittedWrite write_;
   // By id. Writes to one shape share it, even when a model takes its variables in turn.
   std::array<std::shared_ptr<const Geometry>, 256> geometries_;

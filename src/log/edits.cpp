@@ -13,6 +13,7 @@
 #include "log/layout_rules.h"
 #include "log/own_steps.h"
 #include "log/references.h"
+#include "log/rounding_rules.h"
 #include "log/source_rules.h"
 #include "log/step_rules.h"
 #include "log/windows.h"
@@ -124,6 +125,7 @@ class Editor {
       UPWELL_TRY(CheckHoldsSource(*array));
       UPWELL_TRY(CheckPublishedHaveLabels(*array));
     }
+    UPWELL_TRY(CheckRoundedArrays(state_, catalog_, edited_arrays_));
     if (state_.level >= Level::kRelease04) MarkOwnSteps();
     if (state_.level >= Level::kRelease03 && !restores_) UPWELL_TRY(Expire());
     return std::move(result_);

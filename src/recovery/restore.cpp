@@ -11,6 +11,7 @@
 #include "grid/copy.h"
 #include "grid/spec.h"
 #include "log/catalog_rules.h"
+#include "log/rounding_rules.h"
 #include "log/step_rules.h"
 #include "log/windows.h"
 #include "recovery/backup.h"
@@ -94,6 +95,8 @@ class Restorer {
     spec.name = name;
     spec.attributes = array.attributes.Unpack();
     spec.attached = array.source != nullptr;
+    // Below level 5, times and bounds could be rounded.
+    if (spec.keep_bits && MustStayExact(*point_.catalog, array)) spec.keep_bits.reset();
     UPWELL_CO_TRY(co_await Commit(client_, {.edits = {edit::CreateArray{spec, array.steps.late}}}));
     UPWELL_CO_LET(reader, co_await OpenArray(client_, name));
     const std::uint64_t id = Raw(reader->array_id());

@@ -185,3 +185,110 @@ def test_a_file_with_another_field_than_the_rounded_one_is_joined(store, name, t
     day_with(2, other).to_netcdf(tmp_path / "next.nc")
     upwell.import_files(tmp_path / "next.nc", store, name, append=True, workers=1)
     np.testing.assert_allclose(xr.load_dataset(store.url(name)).depth, [depth, other], atol=0.01)
+
+
+LIMITS = [
+    {"valid_min": np.float32(-1.8)},
+    {"valid_max": np.float32(35.1)},
+    {"valid_range": np.float32([-1.8, 35.1])},
+    {"valid_range": [-1.8, 35.1]},
+    {"valid_min": 2, "valid_max": 40},
+]
+
+
+@pytest.mark.parametrize("attrs", LIMITS)
+@pytest.mark.parametrize("dtype", ["f2", "f4", "f8"])
+def test_no_cell_is_rounded_across_a_limit_of_valid_values(store, name, dtype, attrs):
+    limits = np.concatenate([np.ravel(value) for value in attrs.values()])
+    cells = np.append(np.outer(limits, 1 + np.linspace(-0.05, 0.05, 401)), limits).astype(dtype)
+    array = store.create_array(name, cells.size, dtype, keep_bits=6, attrs=attrs)
+    array[:] = cells
+    for limit in (*limits.astype("f8"), *limits.astype(dtype)):
+        np.testing.assert_array_equal(np.sign(array[:] - limit), np.sign(cells - limit))
+    assert (array[:] != cells).mean() > 0.5
+
+
+LATE_ATTRS = [
+    {"missing_value": np.float32(1e20)},
+    {"_FillValue": -9984.0},  # Rounding leaves it alone, but moves others to it.
+    {"valid_min": -1.8},
+    {"valid_range": [-1.8, 40]},
+]
+
+
+@pytest.mark.parametrize("attrs", LATE_ATTRS)
+def test_what_is_missing_cannot_be_declared_once_cells_are_rounded(store, name, attrs):
+    array = store.create_array(name, (2, 3), "f4", keep_bits=8)
+    array[0] = [1e20, -9999, -1.8]
+    with pytest.raises(ValueError, match="before the first write"):
+        array.attrs.update(attrs)
+    assert not array.attrs
+
+
+@pytest.mark.parametrize("attrs", LATE_ATTRS)
+@pytest.mark.parametrize("by", ["its commit", "another ticket", "an earlier commit"])
+def test_a_ticket_that_was_rounded_without_a_marker_is_refused(store, name, attrs, by):
+    array = store.create_array(name, (2, 3), "f4", keep_bits=8)
+    with store.prepare() as part:
+        part.write(array, 0, [1e20, -9999, -1.8])
+    with store.prepare() as other:
+        other.set_attrs(array, attrs)
+    if by == "an earlier commit":
+        array.attrs.update(attrs)
+    with pytest.raises(ValueError, match="rounded without"), store.transaction() as change:
+        change.add_tickets([part.ticket, other.ticket] if by == "another ticket" else [part.ticket])
+        if by == "its commit":
+            change.set_attrs(array, attrs)
+    assert np.isnan(array[:]).all()
+
+
+def test_attributes_that_hide_no_other_cells_may_come_late(store, name):
+    attrs = {"missing_value": 1e20, "valid_max": 35.1}
+    array = store.create_array(name, (2, 2), "f4", fill_value=-999, keep_bits=8, attrs=attrs)
+    array[0] = [1e20, -999]
+    with store.prepare() as part:
+        part.write(array, 1, [35.1, 1e20])
+    array.attrs.update({"_FillValue": -999, "missing_value": np.float32(1e20), "units": "K"})
+    del array.attrs["valid_max"]
+    with store.transaction() as change:
+        change.add_tickets([part.ticket])
+    np.testing.assert_array_equal(array[:], np.float32([[1e20, -999], [35.1, 1e20]]))
+
+
+DAYS = {"units": "days since 1850-01-01"}
+
+
+@pytest.mark.parametrize("key", ["bounds", "climatology"])
+@pytest.mark.parametrize("rounded", ["edges", "launch"])
+def test_times_and_bounds_that_are_plain_numbers_are_not_rounded(store, name, url, key, rounded):
+    dataset = xr.Dataset(
+        {"edges": (("time", "nv"), [[65001.0, 65002]]), "launch": ("time", [65001.1], DAYS)},
+        {"time": ("time", [65001.5], DAYS | {key: "edges"})},
+    )
+    with pytest.raises(ValueError, match="cannot be rounded"):
+        upwell.to_upwell(dataset, url, encoding={rounded: BIT_ROUND})
+    assert name not in store
+    upwell.to_upwell(dataset.drop_vars(rounded), url)
+    with pytest.raises(ValueError, match="cannot be rounded"):
+        added = dataset[[rounded]].drop_vars("time")
+        upwell.to_upwell(added, url, mode="a", encoding={rounded: BIT_ROUND})
+    assert rounded not in store[name]
+
+
+def test_no_edit_makes_times_labels_or_bounds_of_a_rounded_array(store, name):
+    def create(path, **options):
+        return store.create_array(f"{name}/{path}", 2, "f8", dims="x", **options)
+
+    rounded, other = create("rounded", keep_bits=8), create("other", attrs={"bounds": "edges"})
+    for edit in [
+        lambda: create("dates", keep_bits=8, attrs=DAYS),
+        lambda: create("edges", keep_bits=8),
+        lambda: create("third", attrs={"bounds": "rounded"}),
+        lambda: rounded.attrs.update(DAYS),
+        lambda: other.attrs.update(climatology="rounded"),
+        lambda: store.rename(f"{name}/rounded", f"{name}/edges"),
+        lambda: store.rename(f"{name}/rounded", f"{name}/x"),
+    ]:
+        with pytest.raises(ValueError, match="cannot be rounded"):
+            edit()
+    assert sorted(store[name].list()) == ["other", "rounded"]

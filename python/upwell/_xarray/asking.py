@@ -61,6 +61,19 @@ def asked_bits(name: str, variable: xr.Variable, asked: Mapping[str, Any]) -> An
     return bits
 
 
+def check_bounds_stay_exact(
+    variables: Mapping[str, xr.Variable], encoding: Mapping[str, Mapping[str, Any]]
+) -> None:
+    """The log refuses them too, but only from level 5 on, and by their hidden names."""
+    for name, variable in variables.items():
+        for key in ("bounds", "climatology"):
+            bounds = str((variable.attrs | variable.encoding).get(key))
+            if encoding.get(bounds, {}).get("significant_digits") is not None:
+                raise ValueError(
+                    f"{bounds!r} holds the bounds of {name!r}, which cannot be rounded"
+                )
+
+
 def spare_marker(dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> Any:
     """The least signed integer or the greatest unsigned one, which packing seldom reaches."""
     is_signed = dtype.kind == "i" and attrs.get("_Unsigned") != "true"

@@ -24,7 +24,13 @@ from upwell._fills import (
 )
 from upwell._schema import Variable, text_width
 from upwell._spec import dims_of, stored_dtype
-from upwell._xarray.asking import asked_bits, asked_chunks, check_encoding, spare_marker
+from upwell._xarray.asking import (
+    asked_bits,
+    asked_chunks,
+    check_bounds_stay_exact,
+    check_encoding,
+    spare_marker,
+)
 from upwell._xarray.coding import CODING_KEYS, SCALE_KEYS, as_announced, encode, is_time
 from upwell._xarray.times import time_encoding
 from upwell._xarray.values import MAX_LOADED_BYTES, prepared
@@ -188,6 +194,7 @@ def encode_new(
     given = {
         name: prepared(name, v, v.encoding) for name, v in originals.items() if name not in stored
     }
+    check_bounds_stay_exact(originals, encoding)
     bounded, result = _bounded(given), {}
     chosen: dict[str, dict[str, Any]] = {}
     for name in sorted(given, key=bounded.__contains__):  # Times come before their bounds.

@@ -15,6 +15,7 @@
 #include "grid/reference.h"
 #include "grid/spec.h"
 #include "log/encoding.h"
+#include "log/rounding_rules.h"
 #include "log/step_rules.h"
 
 namespace upwell {
@@ -258,6 +259,8 @@ void AddWrite(const BoxWrite& write, const WrittenArray& array, PlannedChange& c
   }
   pb::Part& encoded = *change.message.add_parts();
   encoded.set_array(write.array);
+  if (change.parts.empty() || change.parts.back().layout != array.layout)
+    NoteRounding(array.rounding, encoded);
   Encode(part.box, encoded.mutable_box());
   change.parts.push_back(std::move(part));
 }

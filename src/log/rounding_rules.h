@@ -1,0 +1,33 @@
+// From level 5 on, rounding changes no time, label or bound, and nothing about what is missing.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "grid/rounding.h"
+#include "log/state.h"
+
+namespace upwell {
+
+// Whether it holds times, a dimension's labels, or the bounds of another array of its group.
+bool MustStayExact(const Catalog& catalog, const ArrayEntry& array);
+
+// Refuses edits after which a rounded array must stay exact, or has a marker or a limit that its
+// stored cells were rounded without. `after` is the state's catalog with the `edited` arrays.
+Status CheckRoundedArrays(const LogState& state, const Catalog& after,
+                          const std::set<ArrayId>& edited);
+
+// Tells the log what the part's cells were rounded for. One part speaks for all of its array.
+void NoteRounding(const Rounding& rounding, pb::Part& part);
+
+// Refuses cells that were rounded without a marker or a limit that their array has when they
+// commit. It serves one commit.
+class RoundedWriteChecker {
+ public:
+  Status Check(Level level, const ArrayEntry& array, const pb::Part& part);
+
+ private:
+  std::map<ArrayId, SparedCells> needed_;  // Thousands of parts may write one array.
+};
+
+}  // namespace upwell

@@ -1,0 +1,90 @@
+#include "log/rounding_rules.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/log/test_log.h"
+
+namespace upwell {
+namespace {
+
+// Stored logs must replay as they did, so each rule is tried at the level before too.
+class RoundingRules : public ::testing::TestWithParam<Level>, public TestLog {
+ protected:
+  RoundingRules() : TestLog(1) {
+    Serve(0, first);
+    Serve(0, second);
+    LogState lowered = state();
+    lowered.level = GetParam();
+    machine.Restore(lowered);
+    pb::Record record = NewChange();
+    auto* create = record.mutable_change()->add_edits()->mutable_create_array();
+    Encode(spec, create->mutable_spec());
+    create->add_shard_strides(0);
+    Accept(record);
+    rounded = state().catalog->names.at(spec.name);
+  }
+
+  Status Set(ArrayId array, const std::string& key, const std::string& value) {
+    pb::Record record = NewChange();
+    auto* edit = record.mutable_change()->add_edits()->mutable_set_attributes();
+    edit->set_array(Raw(array));
+    Encode(Attributes{{key, value}}, edit->mutable_set());
+    return Append(record);
+  }
+
+  Status Write(const Rounding& rounding) {
+    pb::Record record = NewChange();
+    pb::Part* part = record.mutable_change()->add_parts();
+    part->set_array(Raw(rounded));
+    Encode(Box{{0, 1}}, part->mutable_box());
+    NoteRounding(rounding, *part);
+    record.mutable_change()->set_acks_checked_at(Raw(state().version));
+    return Append(record);
+  }
+
+  static Code Verdict() {
+    return GetParam() < Level::kRelease05 ? Code::kOk : Code::kInvalidArgument;
+  }
+
+  MemberId first = Register(1);
+  MemberId second = Register(2);
+  ArraySpec spec = *CompleteSpec(
+      {.name = "g/a", .shape = {4}, .dtype = "float32", .dims = {"time"}, .keep_bits = 8});
+  ArrayId rounded{};
+};
+
+TEST_P(RoundingRules, AMarkerMayNotFollowAWrite) {
+  ASSERT_TRUE(Write(Rounding(spec)).ok());
+  EXPECT_TRUE(Set(rounded, "missing_value", "NaN").ok());
+  EXPECT_EQ(Set(rounded, "missing_value", "1e20").code(), Verdict());
+  EXPECT_EQ(Set(rounded, "valid_min", "-1.8").code(), Verdict());
+}
+
+TEST_P(RoundingRules, AWriteMustHaveSparedTheMarkers) {
+  ASSERT_TRUE(Set(rounded, "missing_value", "1e20").ok());
+  EXPECT_EQ(Write(Rounding(spec)).code(), Verdict());
+  EXPECT_TRUE(Write(Rounding()).ok());
+  spec.attributes = {{"missing_value", "[-999, 1e20]"}};
+  EXPECT_TRUE(Write(Rounding(spec)).ok());
+}
+
+TEST_P(RoundingRules, TimesAndBoundsStayExact) {
+  EXPECT_EQ(Set(Create("g/time", 4), "bounds", R"("a")").code(), Verdict());
+  EXPECT_EQ(Set(rounded, "units", R"("days since 1850-01-01")").code(), Verdict());
+}
+
+TEST_P(RoundingRules, AnyTextMayStandInAnAttribute) {
+  const std::string deep = std::string(100'000, '[') + "1" + std::string(100'000, ']');
+  for (const char* key : {"valid_min", "missing_value", "units", "bounds"}) {
+    for (const std::string& text :
+         {deep, R"({"value": )" + deep + "}", std::string(R"({"dtype": "<f4", "hex": "xyz"})"),
+          std::string("1e999"), std::string()}) {
+      EXPECT_TRUE(Set(rounded, key, text).ok());
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, RoundingRules, ::testing::Values(Level::kRelease04, Level::kRelease05));
+
+}  // namespace
+}  // namespace upwell
