@@ -76,10 +76,13 @@ def cf_attrs(spec: _native.ArraySpec) -> dict[str, Any]:
     attrs, dtype, fill = _attributes.decode(spec.attributes), np.dtype(spec.dtype), fill_of(spec)
     if dtype.kind not in "iufc":
         return attrs
-    # Readers compare exactly, and no float32 equals the float64 1e20.
-    for key in attrs.keys() & (MARKER_KEYS if is_hand_made(spec) else ["_FillValue"]):
+    # Many readers compare exactly, and no float32 equals the float64 1e20.
+    for key in attrs.keys() & MARKER_KEYS:
         if dtype.kind in "fc" and (cast := markers({key: attrs[key]}, dtype)).size:
-            attrs[key] = cast if np.ndim(attrs[key]) else cast[0]
+            if key == "missing_value" and not is_hand_made(spec):  # Too large is not infinite.
+                cast = cast[np.isinf(cast) == np.isinf(np.ravel(attrs[key]))]
+            if cast.size:
+                attrs[key] = cast if np.ndim(attrs[key]) else cast[0]
     if is_hand_made(spec) and fill != 0 and fill == fill and fill not in markers(attrs, dtype):
         if "_FillValue" not in attrs:
             attrs["_FillValue"] = fill

@@ -1,5 +1,7 @@
 #include "api/coding.h"
 
+#include <cmath>
+
 #include "base/status.h"
 #include "grid/attribute_numbers.h"
 #include "grid/attribute_text.h"
@@ -41,7 +43,10 @@ Result<Reduction> WithCoding(Reduction reduction, const ArraySpec& spec) {
     leave_out(CellEqualTo(number, reduction.dtype, /*rounds=*/true));
   }
   for (const long double number : NumbersOf(attributes, "missing_value")) {
-    leave_out(CellEqualTo(number, reduction.dtype, /*rounds=*/hand_made));
+    const auto cell = CellEqualTo(number, reduction.dtype, /*rounds=*/true);
+    const auto infinity = CellEqualTo(std::copysign(HUGE_VALL, number), reduction.dtype, false);
+    // To xarray, a marker that is too large for the type is not an infinity.
+    if (hand_made || std::isinf(number) || cell != infinity) leave_out(cell);
   }
   if (is_time || TextOf(attributes, "units").find(" since ") != std::string::npos ||
       TextOf(attributes, "dtype").starts_with("timedelta64")) {

@@ -360,6 +360,23 @@ def test_every_language_decodes_as_xarray_does(store, name, dtype, attrs, hand_m
     assert not lazy._in_memory or dtype in ("i8", "u8", "?")
 
 
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    ("marker", "count"), [(1e20, 3), (np.array([1e20, 0.1]), 2), (1e300, 4), (np.inf, 3)]
+)
+def test_a_wider_marker_marks_the_nearest_cells(store, name, tmp_path, marker, count):
+    cells = np.float32([280, 1e20, 0.1, np.inf])
+    upwell.to_upwell(xr.Dataset({"v": ("x", cells, {"missing_value": marker})}), store.url(name))
+    upwell.export_files(store[name], tmp_path / "out.zarr")
+    assert store[f"{name}/v"].reduce("count") == count
+    assert xr.open_dataset(store.url(name)).v.upwell.count() == count
+    for place in (store.url(name), tmp_path / "out.zarr"):
+        assert xr.load_dataset(place).v.count() == count
+    upwell.export_files(store[name], tmp_path / "out.nc")
+    kept = xr.load_dataset(tmp_path / "out.nc", decode_cf=False).v.missing_value
+    np.testing.assert_array_equal(kept, marker, strict=True)
+
+
 def test_missing_times_are_not_counted(store, name):
     times = np.array(["2027", "NaT", "2028"], "M8[ns]")
     upwell.to_upwell(xr.Dataset({"seen": ("x", times)}), store.url(name))

@@ -21,7 +21,7 @@ from upwell._catalog import Contents, join
 from upwell._files.outgoing import Outgoing, digest_of, plain, unlimited_dims
 from upwell._files.placing import sync
 from upwell._files.zarr_source import is_bookkeeping
-from upwell._fills import NOT_A_TIME, TIME_UNITS, markers
+from upwell._fills import NOT_A_TIME, TIME_UNITS, is_hand_made, markers
 
 GAP = float(netCDF4.default_fillvals["f8"])  # Marks unpacked cells, since NCO cannot skip NaN.
 
@@ -148,6 +148,8 @@ class _Layout:
         dims += [f"string{width}" for width in sample.shape[1:]]
         lengths = zip(dims, source.shape + sample.shape[1:], strict=True)
         attrs = source.attrs | type_attrs(array.dtype)
+        if "missing_value" in attrs and not is_hand_made(source.spec):  # It keeps its own type.
+            attrs["missing_value"] = _attributes.decode(source.stored)["missing_value"]
         kind: Any = str if sample.dtype == object else np.dtype(sample.dtype.str).newbyteorder("=")
         fill = attrs.pop("_FillValue", GAP if source.has_bare_gaps else None)
         if array.dtype.kind == "c":

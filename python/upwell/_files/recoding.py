@@ -106,10 +106,23 @@ def _read_numbers(dtype: np.dtype[Any], share: Share, box: Box) -> NDArray[Any]:
     return result
 
 
+def _mark_alike(a: Variable, b: Variable) -> bool:
+    """Whether both have a `missing_value`, and the same floats are missing in both."""
+    return all(v.dtype.kind == "f" and "missing_value" in v.attrs for v in (a, b)) and (
+        np.array_equal(markers(a.attrs, a.dtype), markers(b.attrs, b.dtype), equal_nan=True)
+    )
+
+
 def _differ(shares: Sequence[Share], keys: Iterable[str]) -> bool:
     """By type too, since float32 and float64 scales of one value unpack differently."""
-    columns = ([share.variable.attrs.get(key) for share in shares] for key in keys)
-    return any(v is not c[0] and repr(v) != repr(c[0]) for c in columns for v in c)
+    first = shares[0].variable
+    return any(
+        (ours := first.attrs.get(key)) is not (theirs := share.variable.attrs.get(key))
+        and repr(ours) != repr(theirs)
+        and not (key == "missing_value" and _mark_alike(first, share.variable))
+        for key in keys
+        for share in shares
+    )
 
 
 def _require_same(path: str, what: str, shares: Sequence[Share], values: Sequence[Any]) -> None:
