@@ -345,6 +345,31 @@ def test_what_the_nodes_cannot_read_is_refused(store, attach, make, complaint, t
     assert of_upwell(store, group.name) == before
 
 
+def test_files_with_a_wider_marker_can_be_appended(store, attach, tmp_path):
+    for number in (1, 2):
+        cells = ("time", "x"), np.float32([[number, 1e20]]), {"missing_value": 1e20}
+        step = xr.Dataset({"v": cells}, {"time": [np.datetime64(number, "D")]})
+        step.to_netcdf(tmp_path / f"{number}.nc", encoding={"v": {"_FillValue": None}})
+        group = attach(tmp_path / f"{number}.nc", append=True)
+    assert group["v"].reduce("sum") == 3
+
+
+@pytest.mark.skipif(not hasattr(zarr.Array, "read_chunk_sizes"), reason="zarr is too old")
+@pytest.mark.parametrize(
+    "grid", [{"chunks": [[31, 28], [3]]}, {"chunks": (1, 3), "shards": [[31, 28], [3]]}]
+)
+def test_uneven_chunks_are_imported_but_not_attached(store, name, attach, tmp_path, grid):
+    cells, path = np.arange(177.0).reshape(59, 3), tmp_path / "uneven.zarr"
+    with zarr.config.set({"array.rectilinear_chunks": True}):
+        zarr.create_array(path, shape=cells.shape, dtype="f8", **grid)[:] = cells
+        with pytest.raises(ValueError, match=r"varying lengths.*import it"):
+            attach(path)
+    with pytest.raises(ValueError, match="import it"):
+        attach(path)
+    np.testing.assert_array_equal(upwell.import_files(path, store, name, workers=2)[:], cells)
+    assert not zarr.config.get("array.rectilinear_chunks")
+
+
 def test_one_odd_file_of_a_series_is_named_and_its_variable_can_be_skipped(attach, tmp_path):
     for number in (1, 2, 3):
         day(

@@ -350,6 +350,35 @@ def test_no_other_thread_collects_garbage_during_a_netcdf_export(ocean, monkeypa
     assert gc.isenabled()
 
 
+@pytest.mark.parametrize("fill", [b" ", b"\xe9", b"\0"])
+def test_missing_characters_stay_missing_in_zarr(load, fill):
+    with netCDF4.Dataset("in.nc", "w") as file:
+        file.createDimension("level", 3)
+        file.createVariable("depth", "f4", "level")[:] = 1
+        file.createVariable("flag", "S1", "level", fill_value=fill)[:2] = [b"1", b"\xff"]
+    with pytest.warns(UserWarning, match="flag"):
+        flag = exported(load("in.nc"), "out.zarr").flag
+    assert flag.isnull().values.tolist() == [False, False, True]
+    assert flag.values[:2].tolist() == ["1", "ÿ"]
+    assert zarr.open("out.zarr/flag")[:].tobytes() == b"1\xff" + fill
+
+
+def test_a_missing_word_stays_missing_in_zarr(load):
+    with netCDF4.Dataset("in.nc", "w") as file:
+        file.createDimension("x", 2)
+        file.createDimension("letter", 2)
+        file.createVariable("word", "S1", ("x", "letter"), fill_value=b"\0")[0] = [b"a", b"b"]
+    for dataset in (xr.load_dataset("in.nc"), exported(load("in.nc"), "out.zarr")):
+        assert dataset.word.isnull().values.tolist() == [False, True]
+
+
+def test_both_markers_of_text_are_exported_to_zarr(store, name):
+    attrs = {"_FillValue": "NA", "missing_value": "?"}
+    words = store.create_array(f"{name}/words", 3, "U2", dims="x", attrs=attrs)
+    words[:] = ["NA", "a", "?"]
+    assert exported(store[name], "out.zarr").words.isnull().values.tolist() == [True, False, True]
+
+
 def random_variable(rng, sizes):
     def pick(choices):
         return choices[rng.integers(len(choices))]

@@ -36,6 +36,8 @@ def is_bookkeeping(attribute: str) -> bool:
 
 
 def _store(file: str) -> Store:
+    """Only an import's own processes call it, so the user's settings of zarr stay as they are."""
+    zarr.config.set({"array.rectilinear_chunks": True})
     return LocalStore(file, read_only=True) if Path(file).is_dir() else ZipStore(file, mode="r")
 
 
@@ -86,6 +88,14 @@ def _number(value: Any) -> Any:
     return float(value) if value in ("NaN", "Infinity", "-Infinity") else value
 
 
+def _even_chunks(array: Any) -> tuple[int, ...] | None:
+    """None if their lengths vary."""
+    try:
+        return tuple(array.chunks)
+    except NotImplementedError:
+        return None
+
+
 def _describe(array: Any, path: str) -> Variable:
     attrs, dtype, fill, notes = _attrs(array), array.dtype, array.fill_value, {}
     if dtype.kind == "V":
@@ -108,7 +118,7 @@ def _describe(array: Any, path: str) -> Variable:
     if fill is None and dtype.kind in "fc":
         fill = 0  # What zarr-python reads for a missing chunk.
     dims = tuple(dims or [None] * array.ndim)
-    return Variable(array.shape, dtype, dims, attrs, fill, array.chunks or None, notes)
+    return Variable(array.shape, dtype, dims, attrs, fill, _even_chunks(array) or None, notes)
 
 
 def _children(folder: AnyPath, group: Any) -> list[str]:

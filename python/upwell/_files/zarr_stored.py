@@ -114,6 +114,8 @@ def _stored(array: Any, folder: str) -> Stored:
         order = dims[::-1] if metadata.order == "F" else dims
     else:
         naming, order = metadata.chunk_key_encoding, dims
+        if metadata.chunk_grid.to_dict()["name"] != "regular":
+            raise Unattachable("has chunks or shards of varying lengths")
         if naming.name not in ("default", "v2"):
             raise Unattachable(f"names its chunks by the rule {naming.name!r}")
         prefix = f"c{naming.separator}" if naming.name == "default" else ""

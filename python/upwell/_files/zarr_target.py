@@ -13,11 +13,12 @@ from typing import Any
 import numpy as np
 import zarr
 from numpy.typing import NDArray
-from zarr.errors import UnstableSpecificationWarning
+from zarr.errors import UnstableSpecificationWarning, ZarrUserWarning
 
 from upwell import _attributes
 from upwell._blocks import Box, all_fill, in_order
 from upwell._catalog import Contents
+from upwell._files import text_markers
 from upwell._files.outgoing import Described, Outgoing, digest_of, plain
 from upwell._files.packing import unpacked
 from upwell._files.placing import sync_tree
@@ -77,17 +78,17 @@ def _attrs(attrs: dict[str, Any], dtype: np.dtype[Any]) -> dict[str, Any]:
             attrs["_FillValue"] = fills.pop()
     result: dict[str, Any] = plain(attrs)
     if dtype.kind in "SUMm":  # xarray opens no store in which these have one.
-        if isinstance(blank := attrs.get("_FillValue"), str):
-            result.setdefault("missing_value", blank)
         result.pop("_FillValue", None)
     elif "_FillValue" in attrs:
         result["_FillValue"] = _missing_value(attrs["_FillValue"], dtype)
     return result
 
 
-def array_settings(source: Described) -> dict[str, Any]:
-    """What `zarr.create_array` takes, except for the shape and the chunks."""
+def array_settings(source: Described, may_decode: bool = True) -> dict[str, Any]:
+    """What `zarr.create_array` takes, except for the shape and the chunks. `may_decode` lets
+    xarray read bytes as text, if only then it can tell the missing ones."""
     attrs, dtype, fill = source.attrs, source.dtype, fill_of(source.spec)
+    attrs |= text_markers.for_zarr(attrs, dtype, may_decode)
     if unpacks_to_float32(source):
         dtype, fill = np.dtype(np.float32), float_counts(attrs, np.asarray(fill))[()]
         attrs = _float_count_attrs(source)
@@ -112,6 +113,10 @@ def _create(store: Path, groups: Mapping[str, Any], arrays: Mapping[str, Any]) -
         zarr.create_group(store, path=path, attributes=attrs, zarr_format=3)
     for path, settings in arrays.items():
         zarr.create_array(store, name=path or None, zarr_format=3, **settings)
+    # A web server lists no folders, and a reader may be given the address of any group.
+    with warnings.catch_warnings(action="ignore", category=ZarrUserWarning):
+        for path in groups:
+            zarr.consolidate_metadata(store, path, zarr_format=3)
 
 
 def _holds(target: Any, box: Box, cells: NDArray[Any]) -> bool:
@@ -141,12 +146,18 @@ def write(
     """
     groups = {} if root.lone else dict(root.walk())
     group_attrs = {path: plain(_attributes.decode(g.attributes)) for path, g in groups.items()}
+    if decoded := [path for path in arrays if text_markers.needs_decoding(path, arrays)]:
+        warnings.warn(
+            f"Zarr can mark no bytes as missing, so xarray will read {decoded} as Latin-1 text",
+            stacklevel=1,
+        )
     settings = {
-        path: {"shape": source.shape, "chunks": source.chunks} | array_settings(source)
+        path: {"shape": source.shape, "chunks": source.chunks}
+        | array_settings(source, path in decoded)
         for path, source in arrays.items()
     }
     layout = hashlib.sha256(repr((group_attrs, settings)).encode()).hexdigest()
-    store, created = work / "data", work / f"{layout}.created"
+    store, created = work / "data", work / f"{layout}.consolidated"
     with warnings.catch_warnings(action="ignore", category=UnstableSpecificationWarning):
         if resumed := created.exists() and store.is_dir():
             for torn in store.rglob("*.partial"):

@@ -1,0 +1,123 @@
+"""Exports to file systems that are unlike a local disk, and read from hosts that list nothing."""
+
+import errno
+import fcntl
+import os
+from pathlib import Path
+
+import pytest
+import xarray as xr
+import zarr
+from xarray.testing import assert_equal
+
+import upwell
+from upwell._files import outgoing, placing
+
+pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+@pytest.fixture
+def nfs(monkeypatch):
+    """It swaps no names, and keeps a file that is removed while it is open."""
+    unlink = os.unlink
+
+    def unlink_unless_open(path, *, dir_fd=None):
+        file = os.stat(path, dir_fd=dir_fd, follow_symlinks=False)
+        held = (link for link in list(Path("/proc/self/fd").iterdir()) if link.exists())
+        if not any(os.path.samestat(link.stat(), file) for link in held):
+            unlink(path, dir_fd=dir_fd)
+
+    monkeypatch.setattr(os, "unlink", unlink_unless_open)
+    monkeypatch.setattr(placing, "_exchange", lambda *names: False)
+
+
+@pytest.fixture(params=[errno.ENOSYS, errno.ENOLCK, 524])
+def no_locks(request, monkeypatch):
+    def refuse(*_):
+        raise OSError(request.param, os.strerror(request.param))
+
+    monkeypatch.setattr(fcntl, "flock", refuse)
+
+
+def replace_and_check(array, target):
+    upwell.export_files(array, target)
+    array[0] = -1
+    upwell.export_files(array, target, replace=True)
+    read = zarr.open(target) if target.endswith("zarr") else xr.load_dataarray(target)
+    assert (read[:] == array[:]).all()
+    assert os.listdir() == [target]
+
+
+@pytest.mark.parametrize("target", ["out.nc", "out.zarr"])
+def test_an_export_to_nfs_leaves_nothing_behind(ocean, nfs, target):
+    replace_and_check(ocean, target)
+
+
+def test_a_refused_export_to_nfs_tells_its_own_reason(nfs):
+    with pytest.raises(ValueError, match="unfit"), placing.workplace(Path("out.nc").absolute()):
+        raise ValueError("unfit")
+    assert not os.listdir()
+
+
+def test_a_reader_of_the_old_store_does_not_fail_an_export_to_nfs(ocean, nfs):
+    upwell.export_files(ocean, "out.zarr")
+    ocean[0] = -1
+    with Path("out.zarr/zarr.json").open(), pytest.warns(UserWarning, match="not needed"):
+        upwell.export_files(ocean, "out.zarr", replace=True)
+    assert (zarr.open("out.zarr")[:] == ocean[:]).all()
+
+
+@pytest.mark.parametrize("target", ["out.nc", "out.zarr"])
+def test_an_export_needs_no_locks(ocean, no_locks, target):
+    replace_and_check(ocean, target)
+
+
+def test_without_locks_a_failed_export_goes_on(ocean, no_locks, monkeypatch):
+    monkeypatch.setattr(outgoing, "BLOCK_BYTES", 2 * 63 * 4)
+    read = outgoing.Outgoing.read
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(
+            outgoing.Outgoing, "read", lambda a, box: read(a, box) * (4 // (4 - box[0].start) > 0)
+        )
+        upwell.export_files(ocean, "out.zarr", workers=1)
+    (kept,) = Path().glob(".*/**/c/1/0/0")
+    written = kept.stat().st_mtime_ns
+    upwell.export_files(ocean, "out.zarr")
+    assert (zarr.open("out.zarr")[:] == ocean[:]).all()
+    assert Path("out.zarr/c/1/0/0").stat().st_mtime_ns == written
+    assert os.listdir() == ["out.zarr"]
+
+
+def test_without_locks_two_exports_share_no_folder(no_locks):
+    target = Path("out.zarr").absolute()
+    with placing.workplace(target) as first, placing.workplace(target) as second:
+        (first / "cells").touch()
+        assert not list(second.iterdir())
+    assert not os.listdir()
+
+
+def test_a_second_export_is_refused_while_the_first_runs(ocean):
+    with placing.workplace(Path("out.zarr").absolute()) as work:
+        with pytest.raises(FileExistsError, match="another export"):
+            upwell.export_files(ocean, "out.zarr")
+        assert work.is_dir()
+
+
+class Unlisted(zarr.storage.LocalStore):
+    async def list_dir(self, prefix):
+        for name in ():
+            yield name
+
+
+def test_each_group_of_a_store_opens_without_a_listing(store, name):
+    sea = xr.Dataset({"sst": ("x", [1.0, 2.0])})
+    tree = xr.DataTree.from_dict({"/": sea + 1, "sea": sea, "sea/deep": sea + 2})
+    upwell.to_upwell(tree, store.url(name))
+    upwell.export_files(store[name], "out.zarr")
+    assert_equal(xr.open_datatree(Unlisted("out.zarr", read_only=True), engine="zarr"), tree)
+    assert_equal(xr.open_zarr(Unlisted("out.zarr/sea", read_only=True)), sea)
