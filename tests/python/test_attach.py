@@ -366,7 +366,7 @@ def test_uneven_chunks_are_imported_but_not_attached(store, name, attach, tmp_pa
             attach(path)
     with pytest.raises(ValueError, match="import it"):
         attach(path)
-    np.testing.assert_array_equal(upwell.import_files(path, store, name, workers=2)[:], cells)
+    np.testing.assert_array_equal(upwell.import_files(path, store, f"{name}/copy")[:], cells)
     assert not zarr.config.get("array.rectilinear_chunks")
 
 
