@@ -112,22 +112,25 @@ class AppendPlanner {
         UPWELL_TRY(CheckLabelsAreNew(array, steps));
     }
     std::vector<Edit> conditions;
-    const std::size_t emptied_before = transaction.emptied.size();
     for (const SeriesArray& array : arrays_) {
       if (!new_.step) conditions.emplace_back(Condition(array, steps));
-      AddArray(array, steps, transaction);
+      AddArray(array, steps, conditions, transaction);
     }
     // They speak of the shapes before the commit.
     transaction.edits.insert(transaction.edits.begin(), conditions.begin(), conditions.end());
-    if (transaction.emptied.size() > emptied_before) EmptyLabelsFirst(steps, transaction);
     return steps;
   }
 
  private:
+  static edit::ExpectShape SameShape(const SeriesArray& array, const Range& steps) {
+    return {.array = array.info->id,
+            .shape_version = array.info->shape_version,
+            .first_step = steps.start};
+  }
+
   edit::ExpectShape Condition(const SeriesArray& array, const Range& steps) const {
     const ArrayInfo& info = *array.info;
-    edit::ExpectShape condition{info.id, info.shape_version};
-    condition.first_step = steps.start;
+    edit::ExpectShape condition = SameShape(array, steps);
     if (const auto given = new_.cells.find(info.id); given != new_.cells.end()) {
       if (given->second) condition.cells_digest = Checksum(*given->second);
     } else if (array.has_steps() && (array.withdrawn.Touches(steps) || IsWithdrawn(steps.start))) {
@@ -175,7 +178,7 @@ class AppendPlanner {
            !KeepsLabel(step, start);
   }
 
-  // An append that failed may have emptied the label. An array that is ordered otherwise has no
+  // A failed append of 0.4.0 may have emptied the label. An array that is ordered otherwise has no
   // withdrawn steps to remember that by, and a late one may have been written under the old label.
   bool RelabelsFor(const SeriesArray& array, std::int64_t step, std::int64_t start) const {
     return Relabels(step, start) ||
@@ -317,7 +320,8 @@ class AppendPlanner {
     return is_stale && (array.follows || !KeepsLabel(step, start));
   }
 
-  void AddArray(const SeriesArray& array, const Range& steps, Transaction& transaction) const {
+  void AddArray(const SeriesArray& array, const Range& steps, std::vector<Edit>& conditions,
+                Transaction& transaction) const {
     const std::uint64_t id = array.info->id;
     const auto cells = new_.cells.find(id);
     const bool is_given = cells != new_.cells.end();
@@ -332,9 +336,13 @@ class AppendPlanner {
           KeepsLabel(step, steps.start))
         taken.Remove(step, step + 1);
     }
-    for (const Range& run : leftovers.Ranges()) {
-      transaction.emptied.push_back(Emptying(array, run));
-      if (!relabels) transaction.emptied.back().guards.push_back(Condition(array, steps));
+    for (const Range& run : leftovers.Ranges())
+      transaction.edits.emplace_back(Clearing(array, run));
+    if (new_.step && !leftovers.runs().empty()) {
+      // Another client may take the step, publish it in this array alone, or write to it.
+      const SeriesArray& leader = *std::ranges::max_element(arrays_, {}, &SeriesArray::decides);
+      conditions.emplace_back(SameShape(leader, steps));
+      conditions.emplace_back(relabels ? SameShape(array, steps) : Condition(array, steps));
     }
     if (array.shape[array.axis] < steps.stop) {
       edit::Resize resize{id, std::vector<std::int64_t>(array.shape.size(), -1)};
@@ -365,30 +373,11 @@ class AppendPlanner {
     }
   }
 
-  // Nobody may take the fill for the cells of the old label.
-  void EmptyLabelsFirst(const Range& steps, Transaction& transaction) const {
-    RangeSet relabelled;
-    for (std::int64_t step = steps.start; step < std::min(steps.stop, length_); ++step) {
-      if (Relabels(step, steps.start)) relabelled.Add(step, step + 1);
-    }
-    for (const Range& run : relabelled.Ranges()) {
-      Emptied labels = Emptying(*coordinate_, run);
-      labels.labels = true;
-      for (const SeriesArray& array : arrays_) {
-        if (array.decides) labels.guards.push_back({array.info->id, array.info->shape_version});
-      }
-      transaction.emptied.insert(transaction.emptied.begin(), labels);
-    }
-  }
-
-  Emptied Emptying(const SeriesArray& array, const Range& steps) const {
-    const ArrayInfo& guard = *std::ranges::max_element(arrays_, {}, &SeriesArray::decides)->info;
-    Emptied emptied{array.info->id, array.BoxOf(steps), {{guard.id, guard.shape_version}}};
-    // Another client may publish the step in this array alone.
-    emptied.guards.push_back({array.info->id, array.info->shape_version});
-    for (int dim = 0; dim < emptied.box.rank(); ++dim)
-      emptied.box[dim].stop = std::min(emptied.box[dim].stop, array.info->spec.shape[dim]);
-    return emptied;
+  static edit::Clear Clearing(const SeriesArray& array, const Range& steps) {
+    edit::Clear clear{array.info->id, array.BoxOf(steps)};
+    for (int dim = 0; dim < clear.box.rank(); ++dim)
+      clear.box[dim].stop = std::min(clear.box[dim].stop, array.info->spec.shape[dim]);
+    return clear;
   }
 
   const std::vector<SeriesArray> arrays_;
@@ -399,26 +388,31 @@ class AppendPlanner {
   std::int64_t next_ = 0;  // The first of the withdrawn steps at the end, or else the end.
 };
 
-}  // namespace
-
-std::vector<ArrayInfo> GroupSteps::arrays() const {
-  std::vector<ArrayInfo> all = ordered_;
-  all.insert(all.end(), others_.begin(), others_.end());
-  return all;
+Status TakesOtherArrays(const std::string& dim) {
+  return Error(Code::kInvalidArgument,
+               "an append takes steps of the arrays that have '{}' in the group's run and members",
+               dim);
 }
+
+}  // namespace
 
 Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,
                                  Transaction& transaction) const {
-  std::set<std::uint64_t> given;
-  for (const auto& [array, cells] : steps.cells) given.insert(array);
-  for (const BoxWrite& write : transaction.writes) given.insert(write.array);
-  const GroupSteps growing = Growing(given);
-  UPWELL_LET(added, growing.AppendToAll(cluster, steps, transaction));
-  if (steps.publish) PublishIfGrown(growing, added, transaction);
-  return added;
+  const std::vector<GroupSteps> runs = Runs();
+  if (runs.size() <= 1) return AppendToRun(cluster, steps, transaction);
+  std::optional<Range> first;
+  auto rest = steps.cells;
+  for (const GroupSteps& run : runs) {
+    NewSteps own{steps.count, {}, steps.step, steps.publish, steps.repeat_labels};
+    for (const ArrayInfo& array : run.arrays()) own.cells.insert(rest.extract(array.id));
+    UPWELL_LET(added, run.AppendToRun(cluster, own, transaction));
+    first = first.value_or(added);
+  }
+  if (!first || !rest.empty()) return TakesOtherArrays(dim_);
+  return *first;
 }
 
-Result<Range> GroupSteps::AppendToAll(const Cluster& cluster, const NewSteps& steps,
+Result<Range> GroupSteps::AppendToRun(const Cluster& cluster, const NewSteps& steps,
                                       Transaction& transaction) const {
   const std::vector<const ArrayInfo*> deciding = Deciding();
   std::vector<SeriesArray> arrays;
@@ -450,21 +444,18 @@ Result<Range> GroupSteps::AppendToAll(const Cluster& cluster, const NewSteps& st
       array.stored = std::move(stored);
     }
   }
-  if (arrays.empty() || given != steps.cells.size() || steps.count < 0) {
-    return Error(Code::kInvalidArgument, "an append takes steps of the arrays that have '{}'",
-                 dim_);
-  }
+  if (arrays.empty() || given != steps.cells.size() || steps.count < 0)
+    return TakesOtherArrays(dim_);
   if (!steps.step && steps.publish && !lacking.empty()) {
     return Error(Code::kInvalidArgument,
                  "an append along '{}' needs exactly the arrays that have it, and lacks '{}'", dim_,
                  fmt::join(lacking, "', '"));
   }
-  if (!steps.step || *steps.step > length() - steps.count) UPWELL_TRY(CheckNotInherited(cluster));
   std::ranges::stable_sort(arrays, {}, [](const SeriesArray& array) {
     return std::ranges::count(array.info->spec.name, '/');
   });
   const bool is_part =
-      name_.empty() && arrays.front().info->spec.name.find('/') != std::string::npos;
+      reference_.empty() && arrays.front().info->spec.name.find('/') != std::string::npos;
   return AppendPlanner(std::move(arrays), steps, is_part).Plan(transaction);
 }
 

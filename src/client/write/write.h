@@ -35,8 +35,7 @@ Task<Status> MeetRanks(Client& client, const RankPart& part);
 Task<Result<Version>> Commit(Client& client, const Transaction& transaction,
                              bool* in_doubt = nullptr);
 
-// The same for an edit that makes an array or a group. Gives its id, or zero if a node of 0.3.0
-// answered, or the cluster's level gives groups none.
+// The same for an edit that makes an array or a group. Gives its id.
 Task<Result<std::uint64_t>> Create(Client& client, Edit edit, bool* in_doubt);
 
 // The same for one edit that a `Transaction` cannot express.
@@ -45,9 +44,6 @@ Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, bool* in_doubt =
 // The same for cells of a second layout, while the claim of that key holds.
 Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transaction,
                                        std::uint64_t key);
-
-// The same for fill, which does not make its steps count as written.
-Task<Result<Version>> CommitFill(Client& client, const Transaction& transaction);
 
 // Stages the transaction's cells, commits nothing, and gives a ticket. See `Cluster::Prepare`.
 Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction);
