@@ -669,7 +669,7 @@ def test_published_steps_keep_their_indices(server, forecast):
 
 @pytest.fixture
 def rolling(store, name):
-    group = store.create_group(name)
+    group = store.create_group(name, steps="t")
     group.create_array("t", 0, "i4", dims="t", attrs={"units": "days since 2030-01-01"})
     group.create_array("sst", (0, 3000), "f4", dims=("t", "x"))
     group.retain(4)
