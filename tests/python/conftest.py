@@ -4,6 +4,7 @@ import gc
 import time
 import uuid
 
+import dask.base
 import hypothesis
 import numpy as np
 import pytest
@@ -20,6 +21,11 @@ hypothesis.settings.register_profile(
 hypothesis.settings.load_profile("upwell")
 
 
+def pytest_collection_finish():
+    """Or the collection after each test would go through all modules, for a tenth of a second."""
+    gc.freeze()
+
+
 @pytest.fixture(scope="session")
 def store():
     with upwell.local_cluster(nodes=3, memory="128MiB", disk="1GiB") as cluster:
@@ -31,6 +37,14 @@ def _close_forgotten_files():
     """Or any thread of a later test may close one while another is inside HDF5."""
     yield
     gc.collect()
+
+
+@pytest.fixture(autouse=True)
+def _leave_dask_as_it_was():
+    """Or later tests would depend on their order. xarray, too, takes its locks from the default."""
+    before = dask.base.get_scheduler()
+    yield
+    assert dask.base.get_scheduler() == before, "it changed dask's default scheduler"
 
 
 @pytest.fixture

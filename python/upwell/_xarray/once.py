@@ -8,15 +8,14 @@ from typing import Any
 from upwell.errors import OutcomeUnknown
 
 
-def _scheduler() -> Any:
-    """A client of the scheduler whose task this is. Dask's local ones run no task twice."""
+def _worker() -> Any:
+    """The worker of `distributed` whose task this is. Dask's local schedulers run no task twice."""
     if (distributed := sys.modules.get("distributed")) is None:
         return None
     try:
-        distributed.get_worker()
+        return distributed.get_worker()
     except ValueError:
         return None
-    return distributed.get_client()
 
 
 class Once:
@@ -26,33 +25,32 @@ class Once:
     def __init__(self) -> None:
         self._key = ["upwell", uuid.uuid4().hex]
 
-    def _state(self) -> str | None:
-        client = _scheduler()
-        return None if client is None else client.get_metadata(self._key, None)
+    def finish(self, commit: Callable[[], object] | None = None) -> None:
+        """Call in the write's last task."""
+        if (worker := _worker()) is not None:
+            # `get_client()` would make its client the default of this process, which is the user's
+            # own if the workers are threads.
+            with sys.modules["distributed"].Client(
+                worker.scheduler.address, security=worker.security, set_as_default=False
+            ) as client:
+                self._finish_unless_done(client, commit)
+        elif commit is not None:
+            commit()
 
-    def _note(self, state: str | None) -> None:
-        if (client := _scheduler()) is not None:
-            client.set_metadata(self._key, state)
-
-    def _is_done(self) -> bool:
-        """Raises if nobody can tell."""
-        if (state := self._state()) == "begun":
+    def _finish_unless_done(self, client: Any, commit: Callable[[], object] | None) -> None:
+        if (state := client.get_metadata(self._key, None)) == "done":
+            return
+        if state == "begun":
             raise OutcomeUnknown(
                 "dask ran this write again, but its first commit may have succeeded; read to see"
             )
-        return state == "done"
-
-    def finish(self, commit: Callable[[], object] | None = None) -> None:
-        """Call in the write's last task."""
-        if self._is_done():
-            return
         if commit is not None:
-            self._note("begun")
+            client.set_metadata(self._key, "begun")
             try:
                 commit()
             except OutcomeUnknown:
                 raise
             except Exception:
-                self._note(None)
+                client.set_metadata(self._key, None)
                 raise
-        self._note("done")
+        client.set_metadata(self._key, "done")
