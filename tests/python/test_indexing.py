@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as hnp
 from numpy.testing import assert_array_equal
@@ -101,10 +101,14 @@ def values_for(data, shape):
 
 
 @settings(max_examples=200)
+@example(key=(0, np.zeros((2, 1), int), np.zeros((0, 1), int)), data=None)
 @given(key=basic | points | masks(SHAPE) | masks(SHAPE[:2]), data=st.data())
 def test_writes_as_numpy(ocean, key, data):
     model = ocean[:]
-    ocean[key] = model[key] = values_for(data, np.shape(model[key]))
+    if outcome(lambda: model[key]) is IndexError:  # Lists of points that do not broadcast.
+        assert outcome(lambda: ocean.__setitem__(key, 0)) is IndexError
+    else:
+        ocean[key] = model[key] = values_for(data, np.shape(model[key]))
     assert_same(ocean[:], model)
 
 
