@@ -68,3 +68,12 @@ unpack_debian13() (
   rm -r lists ./*.deb
   echo "$packages" >unpacked
 )
+
+# install_tools puts the programs that only tests and benchmarks run in .venv.
+install_tools() {
+  [[ -z $MICROMAMBA ]] || install_conda "$PWD/.venv/tools" $(listed conda tool)
+  [[ $UPWELL_PACKAGES != debian ]] || unpack_debian13 "$PWD/.venv/debian13" newer
+}
+
+# Last on the PATH, so that they hide nothing.
+use_tools() { PATH=$PATH:$PWD/.venv/tools/bin:$PWD/.venv/debian13/usr/bin; }

@@ -1,4 +1,4 @@
-"""Keeps every test, and every process that it starts, away from AWS and from the user's keys."""
+"""The environment of each test and of all that it starts. It is away from AWS and users' keys."""
 
 import os
 
@@ -13,3 +13,6 @@ os.environ.update(
     AWS_EC2_METADATA_DISABLED="true",
     AWS_EC2_METADATA_SERVICE_ENDPOINT=NOWHERE,
 )
+
+# Or each process that imports NumPy spins on all cores at first: 2.4 processor-seconds on 32.
+os.environ["OPENBLAS_THREAD_TIMEOUT"] = "4"

@@ -26,6 +26,7 @@ NOBODY = 65534
 OLDEST_SYSTEM = ["sysroot_linux-64=2.28", "libstdcxx-ng<9", "libgcc-ng<9", "libzlib=1.2.11"]
 COMMAND_LINE_TESTS = ["client_process", "commands", "cycle_commands", "linking", "losses"]
 COMMAND_LINE_TESTS += ["recover", "restore", "up", "users"]
+PIP_INSTALL = ["install", "--no-compile"]  # Most of the libraries' modules are never imported.
 
 
 def run(*words, cwd=None, user=None, **variables):
@@ -36,6 +37,19 @@ def run(*words, cwd=None, user=None, **variables):
     )
     assert done.returncode == 0, f"{words}:\n{done.stdout[-8000:]}\n{done.stderr[-8000:]}"
     return done.stdout
+
+
+def cached_build(base):
+    """Variables with which a build below `base` takes its objects from earlier ones elsewhere."""
+    return {
+        "CMAKE_CXX_COMPILER_LAUNCHER": shutil.which("ccache"),
+        "CMAKE_BUILD_PARALLEL_LEVEL": os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", ""),
+        "CCACHE_DIR": run("ccache", "--get-config", "cache_dir").strip(),
+        "CCACHE_BASEDIR": base,
+        "CCACHE_NOHASHDIR": "1",
+        "CCACHE_COMPILERCHECK": "%compiler% -dumpversion",  # Each install has its own time.
+        "CCACHE_PREFIX": "nice",  # Other tests run clusters meanwhile.
+    }
 
 
 def conda_environment(prefix, *packages):
@@ -104,7 +118,7 @@ def wheel_for(testrun_uid):
         if testrun_uid not in mark.read():
             shutil.rmtree(ROOT / "dist", ignore_errors=True)
             print(testrun_uid, file=mark)
-            run(ROOT / "python/build_wheel.sh")
+            run(ROOT / "python/build_wheel.sh", **cached_build(ROOT))
     return lambda python: next(ROOT.glob(f"dist/*-cp{python.replace('.', '')}-manylinux_2_28_*"))
 
 
@@ -112,7 +126,12 @@ def wheel_for(testrun_uid):
 def test_the_conda_recipe(work):
     recipe = copy_sources(work / "sources") / "packaging/conda"
     channel = work / "channel"
-    run("rattler-build", "build", "-r", recipe, "-c", "conda-forge", "--output-dir", channel)
+    # The recipe's script sees none of our variables.
+    exports = shlex.join(["export", *(f"{k}={v}" for k, v in cached_build(work).items())])
+    before, after = (recipe / "recipe.yaml").read_text().split("  script:\n")
+    (recipe / "recipe.yaml").write_text(f"{before}  script:\n    - {exports}\n{after}")
+    build = ["rattler-build", "build", "--no-build-id", "--output-dir", channel]
+    run(*build, "-r", recipe, "-c", "conda-forge")
     (package,) = channel.glob(f"linux-*/upwell-{version('upwell')}-*.conda")
     prefix = conda_environment(work / "env", "-c", channel, "upwell")
     assert (prefix / "conda-meta" / f"{package.stem}.json").exists()
@@ -127,9 +146,13 @@ def test_the_demo_needs_no_root(work):
     sources = copy_sources(home / "upwell")
     (home / "bin").mkdir()
     shutil.copy(shutil.which("micromamba"), home / "bin")
-    if user:
-        run("chown", "-R", f"{user}:{user}", home)
     own = {"HOME": home, "XDG_CACHE_HOME": home / ".cache", "MAMBA_ROOT_PREFIX": home / "mamba"}
+    own |= cached_build(sources)
+    if user:
+        own["CCACHE_DIR"] = cache = Path("/var/cache/upwell-ccache-of-nobody")
+        cache.mkdir(exist_ok=True)
+        os.chown(cache, user, user)
+        run("chown", "-R", f"{user}:{user}", home)
     path = f"{home}/bin:/usr/bin:/bin"
     report = run("./run", "demo", cwd=sources, user=user, PATH=path, UPWELL_PACKAGES="", **own)
     assert "stall" in report.lower()
@@ -157,7 +180,7 @@ def test_the_wheel_needs_nothing_but_python_and_the_oldest_glibc(work, wheel_for
     sandbox += ["--bind", work, work]
     sandbox += ["--ro-bind", libraries, "/lib64", "--ro-bind", "/etc", "/etc"]
     sandbox += ["--setenv", "PATH", prefix / "bin"]
-    run(*sandbox, prefix / "bin/pip", "install", "--no-cache-dir", "--only-binary=:all:", wheel)
+    run(*sandbox, prefix / "bin/pip", *PIP_INSTALL, "--no-cache-dir", "--only-binary=:all:", wheel)
     sandbox += ["--unshare-net"]  # With its own /tmp, it cannot see which ports are reserved.
     assert run(*sandbox, *main_job(work, prefix)).endswith("glibc 2.28\n")
 
@@ -168,7 +191,7 @@ def test_the_wheel_carries_its_notices_and_serves_compiled_programs(work, wheel_
     names = zipfile.ZipFile(wheel).namelist()
     assert {"upwell/licenses/etcd/LICENSE", "upwell/licenses/etcd/NOTICE"} <= set(names)
     prefix = conda_environment(work / "env", "python=3.11", "pip")
-    run(prefix / "bin/pip", "install", wheel)
+    run(prefix / "bin/pip", *PIP_INSTALL, wheel)
     check_compiled_programs(work, prefix)
 
 
@@ -177,12 +200,12 @@ def test_the_wheel_passes_the_tests_of_the_command_line(work, wheel_for):
     """Its libraries are not the checkout's, and neither are its allocator and its OpenSSL."""
     prefix = work / "venv"
     run(sys.executable, "-m", "venv", prefix)
-    run(
-        prefix / "bin/pip", "install", wheel_for("3.11"), "pytest", "pytest-timeout", "pytest-xdist"
-    )
+    runners = ["pytest", "pytest-timeout", "pytest-xdist"]
+    run(prefix / "bin/pip", *PIP_INSTALL, wheel_for("3.11"), *runners)
     (command,) = prefix.glob("lib/*/site-packages/upwell/bin/upwell")
     tests = [ROOT / f"tests/cluster/test_{name}.py" for name in COMMAND_LINE_TESTS]
-    pytest_there = [prefix / "bin/pytest", "-q", "-n2", "-pno:cacheprovider"]
+    workers = max(2, len(os.sched_getaffinity(0)) // 4)
+    pytest_there = [prefix / "bin/pytest", "-q", f"-n{workers}", "-pno:cacheprovider"]
     pytest_there += ["-k", "not test_up_says_how_to_get_etcd"]  # The wheel carries one.
     run(*pytest_there, f"--basetemp={work}/tests", *tests, cwd=ROOT, UPWELL_BINARY=command)
 
@@ -195,7 +218,7 @@ def test_a_git_url(work):
     settings = [f"--config-settings=cmake.define.{name}={release[name]}" for name in shared]
     prefix = work / "venv"
     run(sys.executable, "-m", "venv", prefix)
-    install = [prefix / "bin/pip", "install", f"git+file://{ROOT}", *settings]
+    install = [prefix / "bin/pip", *PIP_INSTALL, f"git+file://{ROOT}", *settings]
     run(*install, "--config-settings=build-dir=build", TMPDIR=work, CCACHE_BASEDIR=work)
     # The Python that runs these tests may be closed to other users, so this one keeps its own.
     run(*main_job(work, prefix), STAY_ROOT=1)

@@ -1,0 +1,187 @@
+"""The stages of `./run test`. Runs all of them, or those named, and goes on after a failure.
+
+A stage `x` is the step `x`, or all the steps `x/...`. Steps that only compute run at a low
+priority. They fill every idle core, but give one up at once to a test of real processes.
+journal/quicker-ci.md has the measurements.
+"""
+
+import os
+import sys
+from pathlib import Path
+
+from scheduler import Scheduler, Step, summary, with_needs
+
+ROOT = Path(__file__).resolve().parents[1]
+LOGS = ROOT / "build/check"
+CORES = len(os.sched_getaffinity(0))
+DEBIAN = os.environ["UPWELL_PACKAGES"] == "debian"
+FUZZ_SECONDS = 10
+SOURCES = "git ls-files --cached --others --exclude-standard --"
+
+# A small machine runs one step at a time. A large one needs 4 GiB of memory for each core.
+IS_SMALL = CORES < 12
+POOLS = {"compute": 3, "clusters": 3}
+
+ENVIRONMENT = {
+    # Lets builds share the objects that they have in common, also between checkouts.
+    "CCACHE_BASEDIR": str(ROOT),
+    "CCACHE_NOHASHDIR": "1",
+    "CLANG_TIDY": "clang-tidy-22" if DEBIAN else "clang-tidy-19",
+    "UBSAN_OPTIONS": "print_stacktrace=1",
+    "TSAN_OPTIONS": f"halt_on_error=1:suppressions={ROOT}/.ci/tsan.supp",
+}
+
+
+def share(fraction: float) -> int:
+    """So many processes keep that fraction of the cores busy."""
+    return CORES if IS_SMALL else round(CORES * fraction)
+
+
+def without_skips(name: str, runner: str) -> str:
+    """The command `runner` writes its report to $report."""
+    report = f"report={LOGS}/{name}.xml; rm -f $report"
+    return f"{report}; {runner}; .venv/bin/python .ci/check_skips.py $report"
+
+
+def build(preset: str, targets: str, *needs: str, nice: int, cores: float = 2 / 3) -> Step:
+    command = f"""
+        cmake --preset {preset} --log-level=WARNING >/dev/null
+        cmake --build --preset {preset} -j {share(cores)} -- --quiet {targets}"""
+    return Step(f"build/{preset}", command, needs, "compute", nice, is_quiet=True)
+
+
+def ctest(name: str, directory: str, flags: str, *needs: str, nice: int, before: str = "") -> Step:
+    runner = f"""{before}
+        ctest --test-dir {directory} -j {share(2 / 3)} --timeout 900 --output-on-failure \\
+          --no-tests=error --output-junit $report {flags} |
+          grep -vE '^ +Start +[0-9]+: | Passed +[0-9.]+ sec$'"""
+    return Step(name, without_skips(name, runner), needs, "compute", nice)
+
+
+def pytest(
+    name: str, flags: str, *needs: str, workers: int, before: str = "", venv: str = ".venv"
+) -> Step:
+    """Each of the `workers`, which are for 32 cores, runs a cluster of six processes or more."""
+    runner = f"""{before}
+        {venv}/bin/pytest -q -n {2 if IS_SMALL else max(2, workers * CORES // 32)} \\
+          --dist=worksteal --junit-xml=$report {flags}"""
+    return Step(name, without_skips(name, runner), ("tools", *needs), "clusters")
+
+
+RELEASE = "build/release"
+
+# The oldest that pyproject.toml allows, with a pandas of its day.
+OLD_XARRAY = """
+    export PYTHONPATH=$PWD/.venv/old-xarray
+    [[ -d $PYTHONPATH ]] || .venv/bin/uv pip install --quiet --python .venv --no-deps \\
+      --target $PYTHONPATH xarray==2025.1.0 pandas==2.2.3 pytz tzdata"""
+
+# The other stages run etcd 3.4.
+NEWER_ETCD = (
+    r"PATH=$PWD/.venv/debian13/usr/bin:$PATH; etcd --version | grep 'etcd Version: 3\.5'"
+    if DEBIAN
+    else "echo conda-forge has no newer etcd; exit"
+)
+
+# Those that begin the longest chains come first.
+STEPS = [
+    Step("tools", "source packaging/packages.sh; install_tools"),
+    Step("format", f"{SOURCES} '*.cpp' '*.h' '*.c' | xargs clang-format-19 --dry-run --Werror"),
+    Step(
+        "layers",
+        f""".venv/bin/python .ci/check_layers.py
+        {SOURCES} '*.cpp' '*.h' | xargs .venv/bin/python .ci/check_names.py""",
+    ),
+    build("release", "all", nice=0, cores=1),
+    pytest(
+        "install/packages",
+        "tests/install -k 'not git_url' --dist=load",
+        workers=8,
+        before=f"export CMAKE_BUILD_PARALLEL_LEVEL={share(1 / 3)}",
+    ),
+    build("asan", "all fuzzers", nice=12),
+    build("sabotage", "upwell_sim", RELEASE, nice=14),
+    Step("build/newest", ".ci/newest", (RELEASE,), nice=5),
+    pytest("pytest", "", RELEASE, workers=16),
+    pytest("newest", "tests/python", "build/newest", workers=8, venv=".venv/newest"),
+    pytest("known_bugs", "tests/known_bugs", RELEASE, workers=16),
+    ctest("asan/unit", "build-asan", "-LE slow", "build/asan", "tools", nice=8),
+    ctest("unit", "build", "", RELEASE, "tools", nice=8),
+    ctest("sabotage", "build-sabotage", "-L sabotage", "build/sabotage", nice=14),
+    build("tsan", "host_test api_stress", nice=12),
+    ctest("newer_etcd/unit", "build", "-R Etcd", RELEASE, "tools", nice=0, before=NEWER_ETCD),
+    pytest(
+        "newer_etcd/cluster",
+        "tests/cluster/test_{deployment,etcd_sites,recover,stored,up}.py",
+        RELEASE,
+        workers=8,
+        before=NEWER_ETCD,
+    ),
+    pytest("install/git", "tests/install -k git_url", RELEASE, workers=1),
+    pytest(
+        "old_xarray",
+        "tests/python/test_{xarray,datasets}.py",
+        RELEASE,
+        workers=4,
+        before=OLD_XARRAY,
+    ),
+    pytest(
+        "asan/cluster",
+        "tests/cluster/test_node.py",
+        RELEASE,
+        "build/asan",
+        workers=4,
+        before="export UPWELL_BINARY=$PWD/build-asan/upwell",
+    ),
+    # Only these layers start threads.
+    Step("tsan/unit", "build-tsan/tests/host_test --gtest_brief=1", ("build/tsan", "tools")),
+    pytest(
+        "tsan/cluster",
+        "tests/cluster -k many_threads_at_once",
+        RELEASE,
+        "build/tsan",
+        workers=2,
+        before="export UPWELL_API_STRESS=$PWD/build-tsan/api_stress",
+    ),
+    # They run for a fixed time, so at a low priority they would try less.
+    Step(
+        "fuzz",
+        f"""{SOURCES} 'tests/fuzz/*_fuzz.cpp' | xargs basename -a -s .cpp |
+          xargs -P {share(1 / 4)} -I NAME sh -c 'cd build-asan && ./NAME -seed=1 \\
+            -max_total_time={FUZZ_SECONDS} >NAME.log 2>&1 || {{ tail -n 60 NAME.log; exit 1; }}'""",
+        ("build/asan",),
+    ),
+    # mypy needs the stub that is built with the native module.
+    Step(
+        "python_lint",
+        """.venv/bin/ruff check .; .venv/bin/ruff format --check --extend-exclude '*.md' .
+        .venv/bin/mypy; .venv/bin/mypy benchmarks .ci/*.py packaging/*.py""",
+        (RELEASE,),
+        nice=10,
+    ),
+    Step(
+        "tidy",
+        f".venv/bin/python .ci/tidy.py {share(2 / 3)} $({SOURCES} 'src/*.cpp' 'python/*.cpp')",
+        (RELEASE,),
+        "compute",
+        nice=19,
+    ),
+]
+
+
+def main() -> None:
+    stages = {step.name: step.name.partition("/")[0] for step in STEPS}
+    wanted = set(sys.argv[1:] or stages)
+    if unknown := wanted - {*stages, *stages.values()}:
+        sys.exit(f"no stage is called {min(unknown)}. These are: {' '.join(stages)}")
+    os.chdir(ROOT)
+    os.environ.update(ENVIRONMENT)
+    steps = with_needs(STEPS, {name for name, stage in stages.items() if {name, stage} & wanted})
+    results = Scheduler(POOLS, 1 if IS_SMALL else len(steps), LOGS).run(steps)
+    print(f"\n{summary(results)}")
+    if failed := [name for name, result in results.items() if result.verdict != "passed"]:
+        sys.exit(f"\nThese did not pass: {' '.join(failed)}. The logs are in {LOGS}.")
+
+
+if __name__ == "__main__":
+    main()
