@@ -1,6 +1,7 @@
 """The processes that read files."""
 
 import contextlib
+import ctypes
 import functools
 import gc
 import multiprocessing
@@ -17,6 +18,7 @@ T = TypeVar("T")
 
 MAX_CALLS_PER_TASK = 64
 NOTE_BYTES = 8192
+MFD_CLOEXEC = 1
 GC_THRESHOLD = 700  # Python's own. An open file holds its memory until it is collected.
 
 
@@ -65,10 +67,18 @@ class _Pool(ProcessPoolExecutor):
         return super().map(fn, *zip(*calls, strict=True), chunksize=batch)
 
 
+def _file_in_memory() -> int:
+    """conda-forge's Pythons lack `os.memfd_create`."""
+    file: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"upwell-workers", MFD_CLOEXEC)
+    if file < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return file
+
+
 @contextlib.contextmanager
 def processes(count: int) -> Iterator[Executor]:
     """Processes, since netCDF is not thread-safe. Forked, so that a script needs no main guard."""
-    pool = _Pool(count, notes := os.memfd_create("upwell-workers"))
+    pool = _Pool(count, notes := _file_in_memory())
     try:
         yield pool
     except BrokenProcessPool as error:
