@@ -20,7 +20,7 @@ AS_COMPILER = ROOT / ".ci/tidy_as_compiler"
 
 def compile_commands() -> dict[Path, list[str]]:
     """The compiler and flags of each file, also of those that are compiled in groups."""
-    commands = {}
+    commands: dict[Path, list[str]] = {}
     for entry in json.loads((BUILD / "compile_commands.json").read_text()):
         words, files = shlex.split(entry["command"]), [entry["file"]]
         if "/Unity/" in entry["file"]:
