@@ -17,10 +17,11 @@ CORES = len(os.sched_getaffinity(0))
 DEBIAN = os.environ["UPWELL_PACKAGES"] == "debian"
 FUZZ_SECONDS = 10
 SOURCES = "git ls-files --cached --others --exclude-standard --"
+HUGE_PAGES = "export GLIBC_TUNABLES=glibc.malloc.hugetlb=1"  # Clang gets quicker.
 
-# A small machine runs one step at a time. A large one needs 4 GiB of memory for each core.
+# A small machine runs one step at a time. On a large one, the disk limits the clusters.
 IS_SMALL = CORES < 12
-POOLS = {"compute": 3, "clusters": 3}
+POOLS = {"compute": 3, "clusters": 4}
 
 ENVIRONMENT = {
     # Lets builds share the objects that they have in common, also between checkouts.
@@ -43,19 +44,30 @@ def without_skips(name: str, runner: str) -> str:
     return f"{report}; {runner}; .venv/bin/python .ci/check_skips.py $report"
 
 
-def build(preset: str, targets: str, *needs: str, nice: int, cores: float = 2 / 3) -> Step:
-    command = f"""
+def build(preset: str, targets: str, *needs: str, nice: int, cores: float) -> Step:
+    """It also lists the tests, or two runs of ctest might both write that list."""
+    command = f"""{HUGE_PAGES}
         cmake --preset {preset} --log-level=WARNING >/dev/null
-        cmake --build --preset {preset} -j {share(cores)} -- --quiet {targets}"""
+        cmake --build --preset {preset} -j {share(cores)} -- --quiet {targets}
+        ctest --test-dir {"build" if preset == "release" else f"build-{preset}"} -N >/dev/null"""
     return Step(f"build/{preset}", command, needs, "compute", nice, is_quiet=True)
 
 
-def ctest(name: str, directory: str, flags: str, *needs: str, nice: int, before: str = "") -> Step:
-    runner = f"""{before}
-        ctest --test-dir {directory} -j {share(2 / 3)} --timeout 900 --output-on-failure \\
+def ctest(name: str, directory: str, flags: str, cores: float) -> str:
+    runner = f"""ctest --test-dir {directory} -j {share(cores)} --timeout 900 --output-on-failure \\
           --no-tests=error --output-junit $report {flags} |
           grep -vE '^ +Start +[0-9]+: | Passed +[0-9.]+ sec$'"""
-    return Step(name, without_skips(name, runner), needs, "compute", nice)
+    return without_skips(name, runner)
+
+
+def simulated(name: str, directory: str, label: str, need: str, *, nice: int, cores: float) -> Step:
+    return Step(name, ctest(name, directory, f"-L {label}", cores), (need,), "compute", nice)
+
+
+def unit(name: str, directory: str, flags: str, need: str, *, before: str = "") -> Step:
+    """Some of these use real clocks, sockets and etcd."""
+    command = f"{before}\n{ctest(name, directory, flags, 1 / 5)}"
+    return Step(name, command, (need, "tools"), "clusters")
 
 
 def pytest(
@@ -99,25 +111,26 @@ STEPS = [
         workers=8,
         before=f"export CMAKE_BUILD_PARALLEL_LEVEL={share(1 / 3)}",
     ),
-    build("asan", "all fuzzers", nice=12),
-    build("sabotage", "upwell_sim", RELEASE, nice=14),
+    build("asan", "all fuzzers", nice=8, cores=3 / 4),
+    simulated("asan/simulated", "build-asan", "simulated", "build/asan", nice=8, cores=3 / 4),
+    build("tsan", "host_test api_stress", nice=10, cores=1 / 3),
+    build("sabotage", "upwell_sim", RELEASE, nice=10, cores=1 / 3),
+    simulated("unit/simulated", "build", "simulated", RELEASE, nice=10, cores=1 / 3),
     Step("build/newest", ".ci/newest", (RELEASE,), nice=5),
-    pytest("pytest", "", RELEASE, workers=16),
-    pytest("newest", "tests/python", "build/newest", workers=8, venv=".venv/newest"),
-    pytest("known_bugs", "tests/known_bugs", RELEASE, workers=16),
-    ctest("asan/unit", "build-asan", "-LE slow", "build/asan", "tools", nice=8),
-    ctest("unit", "build", "", RELEASE, "tools", nice=8),
-    ctest("sabotage", "build-sabotage", "-L sabotage", "build/sabotage", nice=14),
-    build("tsan", "host_test api_stress", nice=12),
-    ctest("newer_etcd/unit", "build", "-R Etcd", RELEASE, "tools", nice=0, before=NEWER_ETCD),
+    pytest("pytest", "", RELEASE, workers=12),
+    pytest("newest", "tests/python", "build/newest", workers=6, venv=".venv/newest"),
+    unit("asan/unit", "build-asan", "-LE simulated", "build/asan"),
+    pytest("install/git", "tests/install -k git_url", RELEASE, workers=1),
+    pytest("known_bugs", "tests/known_bugs", RELEASE, workers=6),
+    unit("unit/layers", "build", "-LE simulated", RELEASE),
+    unit("newer_etcd/unit", "build", "-R Etcd", RELEASE, before=NEWER_ETCD),
     pytest(
         "newer_etcd/cluster",
         "tests/cluster/test_{deployment,etcd_sites,recover,stored,up}.py",
         RELEASE,
-        workers=8,
+        workers=5,
         before=NEWER_ETCD,
     ),
-    pytest("install/git", "tests/install -k git_url", RELEASE, workers=1),
     pytest(
         "old_xarray",
         "tests/python/test_{xarray,datasets}.py",
@@ -159,9 +172,11 @@ STEPS = [
         (RELEASE,),
         nice=10,
     ),
+    simulated("sabotage", "build-sabotage", "sabotage", "build/sabotage", nice=10, cores=1 / 3),
     Step(
         "tidy",
-        f".venv/bin/python .ci/tidy.py {share(2 / 3)} $({SOURCES} 'src/*.cpp' 'python/*.cpp')",
+        f"""{HUGE_PAGES}
+        .venv/bin/python .ci/tidy.py {CORES} $({SOURCES} 'src/*.cpp' 'python/*.cpp')""",
         (RELEASE,),
         "compute",
         nice=19,

@@ -118,7 +118,8 @@ def wheel_for(testrun_uid):
         if testrun_uid not in mark.read():
             shutil.rmtree(ROOT / "dist", ignore_errors=True)
             print(testrun_uid, file=mark)
-            run(ROOT / "python/build_wheel.sh", **cached_build(ROOT))
+            awaited = {"CCACHE_PREFIX": ""}  # So it does not give way.
+            run(ROOT / "python/build_wheel.sh", **cached_build(ROOT) | awaited)
     return lambda python: next(ROOT.glob(f"dist/*-cp{python.replace('.', '')}-manylinux_2_28_*"))
 
 
