@@ -1,0 +1,109 @@
+"""What the log does at the end of every commit, whichever call made it."""
+
+from stateful.declared.model import need
+from stateful.declared.rules import DIMS, parent, within
+
+
+def _mark(now, group, dim):
+    now.change(group, own_dims=now.groups[group].own_dims | {dim})
+
+
+def _settle_group(now, group, dim):
+    """Refuses it, or gives it a run of its own, if it cannot be in the run where it lies."""
+    before, holder, paths = now.before, now.holder_for(group, dim), now.directly_in(group, dim)
+    lengths = {now.arrays[path].length for path in paths}
+    need(len(lengths) == 1, "a group would have two lengths")
+    agrees = now.arrays[now.directly_in(holder, dim)[0]].length in lengths
+    former = None
+    if group not in now.former and before.directly_in(group, dim):
+        former = before.holder_for(group, dim)
+    if former and former != holder:
+        is_written = any(now.arrays[path].written for path in paths if path not in now.former)
+        has_coordinate = f"{holder}/{dim}" in now.arrays
+        if within(former, holder):
+            is_back = has_coordinate and dim in before.groups[holder].own_dims
+            if not agrees or (is_written and not is_back):
+                _mark(now, group, dim)
+            return
+        if has_coordinate and now.directly_in(former, dim) and before.dim(former) == dim:
+            need(not is_written, "a later inner coordinate would take written steps")
+    if not agrees:
+        need(former != holder and now.dim(holder) != dim, "a run would have two lengths")
+        _mark(now, group, dim)
+
+
+def _sort_into_runs(now, dim):
+    for group in now.groups:
+        had_coordinate = group not in now.former and f"{group}/{dim}" in now.before.arrays
+        if had_coordinate and f"{group}/{dim}" not in now.arrays:
+            _mark(now, group, dim)
+    for group in sorted({parent(path) for path, one in now.arrays.items() if one.dim == dim}):
+        _settle_group(now, group, dim)
+
+
+def _admit_variable(now, path):
+    """Says whether a newcomer is late, and passes on the window of one that it replaces."""
+    before, array, origin, holder = now.before, now.arrays[path], now.origin(path), now.holder(path)
+    if path in before.arrays and parent(path) not in now.former:
+        replaced = before.arrays[path]
+        window = replaced.window if array.window is None else array.window
+        now.change(path, late=replaced.late, window=window)
+    elif holder not in now.restored and not (origin and before.holder(origin) == now.origin(holder)):
+        run = [one for one in now.run(holder, array.dim) if one not in now.former]
+        run += before.run(holder, array.dim) if holder not in now.former else ()
+        others = [before.arrays[one] for one in run if not before.arrays[one].is_label]
+        now.change(path, late=any(one.published or one.withdrawn for one in others))
+
+
+def _give_cycles_their_members(now):
+    for path in now.groups:
+        rule = now.rule_of(path)
+        if parent(path) == now.counts_cycles or (rule and path in now.former):
+            members, count = (rule.members, rule.count) if rule else ((), 0)
+            now.change(path, cycle_members=members, member_count=count)
+
+
+def _move_windows(now):
+    """One must move if the commit declares it, or publishes one of its arrays. It may move if
+    `followers` have a part in that."""
+    for owner, (steps, paths) in now.windows().items():
+        must = owner == now.declarer or now.publishers.intersection(paths)
+        if now.followers.intersection(now.deciding(paths)):
+            must = False
+        if must or (now.followers | now.publishers).intersection(paths):
+            behind = now.behind(owner, steps, paths)
+            for path in paths:
+                now.may_drop[path] = now.may_drop.get(path, 0) | behind
+                if must:
+                    now.change(path, dropped=now.arrays[path].dropped | behind)
+
+
+def _expire_cycles(now):
+    def was_finished(cycle):
+        return cycle not in now.former and now.before.is_finished(cycle)
+
+    expired = [
+        cycle
+        for path, group in now.groups.items()
+        if group.kept_cycles and path not in now.former
+        if path == now.counts_cycles or not all(map(was_finished, now.counted_cycles(path)))
+        for cycle in now.expired_cycles(path)
+    ]
+    for cycle in expired:
+        if cycle in now:
+            now.delete(cycle)
+
+
+def settle(now):
+    if now.former or len(now.arrays) != len(now.before.arrays):
+        for dim in DIMS:
+            _sort_into_runs(now, dim)
+        for path in now.former:
+            if path in now.arrays and not now.arrays[path].is_label:
+                _admit_variable(now, path)
+    if now.former or now.counts_cycles:
+        _give_cycles_their_members(now)
+    if now.publishers or now.followers or now.declarer:
+        _move_windows(now)
+    if not now.restored:
+        _expire_cycles(now)
