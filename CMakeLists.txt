@@ -27,9 +27,8 @@ if(UPWELL_SANITIZE)
     "$<$<COMPILE_LANGUAGE:C,CXX>:-fsanitize=${UPWELL_SANITIZE};-fno-sanitize-recover=all>")
   add_link_options(-fsanitize=${UPWELL_SANITIZE})
 endif()
-# The same build serves the fuzzers. They follow the product's branches, but not those of tests.
-if(UPWELL_SANITIZE MATCHES address)
-  set(UPWELL_COVERAGE -fsanitize=fuzzer-no-link)
+if(UPWELL_SANITIZE MATCHES address) # The same build serves the fuzzers.
+  add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fsanitize=fuzzer-no-link>)
 endif()
 
 # The wheel must run on an older libstdc++ than it is built with. So it takes in its own, and shows
@@ -63,14 +62,16 @@ endif()
 
 if(UPWELL_TESTS)
   enable_testing()
+  if(UPWELL_SANITIZE MATCHES address)
+    add_subdirectory(tests/fuzz)
+    # The branches of tests need not guide the fuzzers.
+    add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fno-sanitize=fuzzer-no-link>)
+  endif()
   add_subdirectory(tests)
   foreach(folder sim scenarios) # These read no real clock, so the check lets them give way.
     set_property(DIRECTORY tests/${folder} PROPERTY LABELS simulated)
   endforeach()
-  if(UPWELL_SANITIZE MATCHES address)
-    add_compile_options(${UPWELL_COVERAGE})
-    add_subdirectory(tests/fuzz)
-  elseif(UPWELL_SANITIZE MATCHES thread)
+  if(UPWELL_SANITIZE MATCHES thread)
     add_executable(api_stress tests/cluster/api_stress.cpp)
     target_link_libraries(api_stress upwell_api)
   elseif(NOT UPWELL_SANITIZE)
