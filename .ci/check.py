@@ -95,6 +95,9 @@ NEWER_ETCD = (
     else "echo conda-forge has no newer etcd; exit"
 )
 
+NEEDS_MICROMAMBA = """source packaging/packages.sh
+    [[ $MICROMAMBA ]] || { echo the newest Python needs micromamba; exit 0; }"""
+
 # Those that begin the longest chains come first.
 STEPS = [
     Step("tools", "source packaging/packages.sh; install_tools"),
@@ -116,9 +119,16 @@ STEPS = [
     build("tsan", "host_test api_stress", nice=10, cores=1 / 3),
     build("sabotage", "upwell_sim", RELEASE, nice=10, cores=1 / 3),
     simulated("unit/simulated", "build", "simulated", RELEASE, nice=10, cores=1 / 3),
-    Step("build/newest", ".ci/newest", (RELEASE,), nice=5),
+    Step("build/newest", f"{NEEDS_MICROMAMBA}; .ci/newest", (RELEASE,), nice=5),
     pytest("pytest", "", RELEASE, workers=12),
-    pytest("newest", "tests/python", "build/newest", workers=6, venv=".venv/newest"),
+    pytest(
+        "newest",
+        "tests/python",
+        "build/newest",
+        workers=6,
+        venv=".venv/newest",
+        before=NEEDS_MICROMAMBA,
+    ),
     unit("asan/unit", "build-asan", "-LE simulated", "build/asan"),
     pytest("install/git", "tests/install -k git_url", RELEASE, workers=1),
     pytest("known_bugs", "tests/known_bugs", RELEASE, workers=6),

@@ -17,5 +17,5 @@ Groups never span folders, so a new file regroups only its own folder. `node.cpp
 
 - An edit compiles its whole group, which takes up to 30 s where one file took 5 to 15.
 - A private name must be unique in its folder. About fifteen were not.
-- The compilation database lists groups, so clang-tidy takes a file's flags from a neighbour. For the Python module it
-  took nanobind's, so those files are compiled alone.
+- The compilation database lists groups, so clang-tidy, when run by hand, takes a file's flags from a neighbour. For the
+  Python module it took nanobind's, so those files are compiled alone.
