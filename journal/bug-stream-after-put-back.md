@@ -16,3 +16,24 @@ asks for all of them once more. `ReadTest.MixesNoAnswersFromBeforeAndAfterAPutBa
 **Cost.** Ten bytes in each request and answer. After any node restarts, cells that were fetched ahead, or by a read that was under way, travel once more. A client of 0.3.0 sends no digest, and is not covered.
 
 **Test.** `test_a_stream_gives_no_undone_cells_after_all_disks_are_put_back` in `tests/cluster/test_restored_clients.py`, which failed before.
+
+## Any read
+
+The next tester showed the same for a read through a second layout, which had no such check. Reading the code showed two more holes. The second round of a plain read
+was not checked, so a restart and then a put-back would still mix. And a layout's cover could be of the undone run while all the cells were of the new one.
+
+Now `OneRun` in `src/client/read/one_run.h` judges the answers of every fetch: boxes, points, reductions, streams and layouts. Reads of several arrays and long reductions
+go through an unnamed snapshot, whose random name ends with its run.
+
+| Option | Verdict |
+| --- | --- |
+| Ask again until all digests agree | Written first, and dropped on paper. During a rolling restart a long read would never end. |
+| Send a digest with the cover | Nodes of 0.4.0 send none. |
+| **A digest counts if the process heard it before the try began, or if it came over a connection that is older than the try** | Chosen. A put-back stops every node, so either shows that one run has lasted. It needs nothing new from nodes. |
+
+**Cost.** If a process's very first read goes through a layout, it may be made twice. A large one reads a single cell first instead. A plain read is no longer repeated
+just because some other node started. Neither was timed.
+
+**Left.** A handle knows a named snapshot by its name and version. If the new run takes a snapshot with both the same, an old handle takes it for its own.
+
+**Tests.** `ThroughALayout` and `ReadTest.MixesNoAnswersFromBeforeAndAfterAPutBack` in `tests/unit/client/read_test.cpp`, and `test_a_read_through_a_layout_mixes_no_two_runs`.

@@ -33,7 +33,7 @@ class Caller {
       Channel channel = M::kChannel) {
     UPWELL_CO_LET(raw, co_await CallRaw(address, M::kId, channel, request.SerializeAsString(),
                                         std::move(cells), deadline, sent, answer_bytes));
-    Reply<typename M::Response> reply{{}, std::move(raw.cells)};
+    Reply<typename M::Response> reply{{}, std::move(raw.cells), raw.connected_at};
     if (!reply.message.ParseFromString(raw.message)) {
       co_return Error(Code::kUnavailable, "{} sent a malformed answer", address);
     }

@@ -105,6 +105,7 @@ Task<Result<Reply<std::string>>> Link::Call(std::uint16_t method, std::string re
                     std::move(cells), std::move(room));
   co_await call.ended.Wait(deadline);
   if (!call.outcome) co_return TimedOut();
+  if (call.outcome->ok()) (*call.outcome)->connected_at = opened_at_;
   co_return std::move(*call.outcome);
 }
 
@@ -157,6 +158,7 @@ Task<> Link::Run(std::string hello) {
   opening.Cancel();
   if (opened.ok()) {
     open_ = true;
+    opened_at_ = runtime_.Now();
     for (Envelope& tell : std::exchange(early_tells_, {})) SendTell(std::move(tell));
     changed_.NotifyAll();
     opened = co_await ReceiveAnswers();

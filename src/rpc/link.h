@@ -77,6 +77,7 @@ class Link {
   Semaphore queued_call_bytes_;
 
   const MonotonicTime dialled_at_;
+  MonotonicTime opened_at_ = kNever;
   MonotonicTime last_heard_ = MonotonicTime::min();
   MonotonicTime unanswered_since_ = kNever;
 

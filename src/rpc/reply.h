@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "base/time.h"
 #include "runtime/network.h"
 
 namespace upwell {
@@ -29,6 +30,7 @@ template <typename Message>
 struct Reply {
   Message message;
   Bytes cells;
+  MonotonicTime connected_at = kNever;  // The process that answered was running by then.
 };
 
 template <typename M>

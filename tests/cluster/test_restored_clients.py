@@ -2,6 +2,9 @@
 
 import json
 import shutil
+import signal
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -155,6 +158,49 @@ def test_a_stream_gives_no_undone_cells_after_all_disks_are_put_back(cluster, tm
     for count in range(600):  # The log grows longer than it was.
         busy[0] = count
     assert [block.tolist() for block in blocks] == [[7] * 16] * 8
+
+
+READER = """
+import sys, numpy, upwell
+array = upwell.connect(sys.argv[1], timeout=120, read_ahead=0)["a"]
+array[:, 0, :16]  # Only this chunk of the layout is then cached.
+print(flush=True)
+input()
+print(numpy.unique(array[:, 0, :64]).tolist())
+"""
+
+
+def test_a_read_through_a_layout_mixes_no_two_runs(cluster, tmp_path):
+    db = cluster.connect()
+    array = db.create_array("a", (64, 64, 512), "i4", dims=("time", "y", "x"), chunks=(1, 64, 512))
+    array[:] = 1
+    array.add_layout({"time": 64, "y": 4, "x": 16})
+    db.flush()
+    copy = take_copy(cluster, tmp_path / "copy")
+    array[:] = 2
+    wait_until(lambda: db["a"].layouts[0].steps_behind == 0)
+    db.flush()
+    db.evict("disk")
+    command = [sys.executable, "-c", READER, cluster.address]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        try:
+            reader.stdout.readline()
+            (cluster.dir / "archive").rename(tmp_path / "away")
+            reads = cluster.status()["totals"]["reads"]
+            reader.stdin.write(b"\n")
+            reader.stdin.flush()
+            wait_until(lambda: cluster.status()["totals"]["reads"] > reads)
+            reader.send_signal(signal.SIGSTOP)
+            cluster.down()
+            (tmp_path / "away").rename(cluster.dir / "archive")
+            put_back(cluster, copy)
+            busy = cluster.connect(timeout=21).create_array("busy", (1,), "int32")
+            for count in range(1500):  # The log grows longer than it was.
+                busy[0] = count
+            reader.send_signal(signal.SIGCONT)
+            assert reader.communicate(timeout=150)[0] == b"[1]\n"
+        finally:
+            reader.kill()
 
 
 def test_a_backup_keeps_new_manifests_beside_a_moment_that_was_undone(make_cluster, tmp_path):

@@ -158,8 +158,11 @@ TEST_F(OneChunk, AVersionThatTheArchiveHasFreedIsNotRead) {
 TEST_F(OneChunk, AReadAtAVersionGetsNoLaterCells) {
   const Version first = Write('a');
   Write('b');
+  ReadBuffer earlier(reader_.layout(), {&chunk_, 1}, out_.data());
+  ASSERT_TRUE(world_.Run(Fetch(client_, reader_, earlier, {}, {})).ok());  // It names the run.
+  const OneRun run(client_.view());
   ReadBuffer buffer(reader_.layout(), {&chunk_, 1}, out_.data());
-  ASSERT_EQ(world_.Run(FetchAt(client_, reader_, buffer, first)).message(), "");
+  ASSERT_EQ(world_.Run(FetchAt(client_, reader_, buffer, first, run)).message(), "");
   EXPECT_EQ(Letters(out_), "aa");
 }
 

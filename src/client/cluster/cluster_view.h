@@ -43,6 +43,9 @@ class ClusterView {
   Status NoteCatalog(Version position, Version position_when_asked);
   bool went_back() const { return went_back_; }  // Whether that has ever failed.
 
+  // The `DigestOfStarts` that some node has lately sent with cells. Zero before the first.
+  std::atomic<std::uint64_t>& heard_starts() { return heard_starts_; }
+
   // Null unless someone still holds it.
   std::shared_ptr<KnownArray> FindArray(ArrayId id) const;
   // Gives the process's one record of that array, brought up to `entry`.
@@ -71,6 +74,7 @@ class ClusterView {
   const std::vector<std::string> seeds_;
   Guarded<State> state_;
   std::atomic<int> large_reads_ = 0;
+  std::atomic<std::uint64_t> heard_starts_ = 0;
   std::atomic<bool> went_back_ = false;
   Holders holders_;
   RetryBudget budget_;

@@ -49,7 +49,8 @@ std::shared_ptr<const KnownArray::Facts> KnownArray::facts() const {
 
 void KnownArray::Update(std::shared_ptr<const Facts> facts) {
   facts_.With([&](auto& known) {
-    if (facts->as_of > known->as_of) known.swap(facts);
+    // If the versions are equal, the known one may be of a run that has been undone.
+    if (facts->as_of >= known->as_of) known.swap(facts);
   });
 }
 

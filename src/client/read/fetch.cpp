@@ -379,6 +379,8 @@ Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
   share.history.lo = Version{response.lo()};
   share.history.hi = Version{response.hi()};
   share.history.starts = response.starts();
+  share.history.connected_at = reply.connected_at;
+  client_.view().heard_starts() = response.starts();
   client_.NoteMapVersion(response.map_version());
   retry_.NoteProgress();
   // A guess's cells are used only under a lease, which has its own word, or once they are checked.
@@ -473,13 +475,7 @@ Task<Status> AskAtOneVersion(Client& client, const Reader& reader, ReadBuffer& b
   }
 }
 
-bool SpansAStart(const ReadBuffer& buffer) {
-  std::uint64_t seen = 0;
-  return std::ranges::any_of(buffer.shares, [&seen](const Share& share) {
-    if (seen == 0) seen = share.history.starts;
-    return share.history.starts != 0 && share.history.starts != seen;
-  });
-}
+Status NodeHasStarted() { return {Code::kVersionGone, "a node has started meanwhile"}; }
 
 }  // namespace
 
@@ -503,11 +499,13 @@ pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const Rea
 }
 
 // A fresh read finds its way round failed nodes, and mostly gives that version anyway.
-Task<Status> FetchAt(Client& client, const Reader& reader, ReadBuffer& buffer, Version at) {
+Task<Status> FetchAt(Client& client, const Reader& reader, ReadBuffer& buffer, Version at,
+                     const OneRun& run) {
   Retry retry(client);
   UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh({}, {}));
-  if (reader.snapshot() || Sabotaged("layout-at-any-version")) co_return Status();
-  co_return co_await Round(client, reader, buffer, retry).AskAt(at);
+  if (!reader.snapshot() && !Sabotaged("layout-at-any-version"))
+    UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskAt(at));
+  co_return run.Gave(buffer) ? Status() : NodeHasStarted();
 }
 
 Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, const Hint& hint,
@@ -519,10 +517,15 @@ Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, con
   };
   const Duration timeout = client.options().timeout;
   Retry retry(client, buffer.holds != nullptr ? timeout / kGuessesPerTimeout : timeout);
+  OneRun run(client.view());
   UPWELL_CO_TRY(co_await AskAtOneVersion(client, reader, buffer, hint, options, retry));
-  // The cluster may have been put back to a copy between two answers. The next are all from after.
-  if (!SpansAStart(buffer)) co_return Status();
-  co_return co_await AskAtOneVersion(client, reader, buffer, {}, options, retry);
+  for (Retry restarts(client); !HasOneDigest(buffer) && !run.Gave(buffer);) {
+    restarts.NoteObstacle(NodeHasStarted());
+    if (restarts.expired()) co_return restarts.GiveUp("read from nodes that keep starting");
+    run = OneRun(client.view());
+    UPWELL_CO_TRY(co_await AskAtOneVersion(client, reader, buffer, {}, options, retry));
+  }
+  co_return Status();
 }
 
 }  // namespace upwell

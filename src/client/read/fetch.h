@@ -3,6 +3,7 @@
 
 #include "client/cluster/client.h"
 #include "client/cluster/reader.h"
+#include "client/read/one_run.h"
 #include "client/read/read_buffer.h"
 
 namespace upwell {
@@ -13,8 +14,10 @@ Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, con
                    ReadOptions options);
 
 // Fills an empty buffer with the cells of version `at`, which must be in the log already or be the
-// reader's snapshot's. Fails with kVersionGone if a node no longer has them.
-Task<Status> FetchAt(Client& client, const Reader& reader, ReadBuffer& buffer, Version at);
+// reader's snapshot's. `run` must be from before that version was learned. Fails with kVersionGone
+// if a node no longer has the cells, or may be of another run.
+Task<Status> FetchAt(Client& client, const Reader& reader, ReadBuffer& buffer, Version at,
+                     const OneRun& run);
 
 // What asks a node whether the share's cells are still the newest, and for them if not.
 pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const ReadBuffer& buffer,

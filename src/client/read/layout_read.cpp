@@ -23,7 +23,7 @@ constexpr std::int64_t kLeastChunks = 4;
 constexpr std::int64_t kLeastWastefulChunks = 16;
 constexpr double kLeastWaste = 8;
 constexpr Duration kLookPeriod = 1s;
-constexpr int kMaxTries = 3;
+constexpr int kMaxTries = 4;
 
 struct Cost {
   std::int64_t pieces = 0;
@@ -107,29 +107,43 @@ bool IsWasteful(const Layout& layout, std::span<const Box> boxes) {
 }
 
 Task<Result<Tier>> FetchBoxes(Client& client, const Reader& reader, std::span<const Box> boxes,
-                              std::byte* out, Version at) {
+                              std::byte* out, Version at, const OneRun& run) {
   const auto gather = boxes.size() > 1 ? Gather::Of(reader.layout(), boxes, out) : nullptr;
   ReadBuffer buffer = gather
                           ? ReadBuffer(reader.layout(), gather->boxes(), *gather, gather->Pieces())
                           : ReadBuffer(reader.layout(), boxes, out);
-  UPWELL_CO_TRY(co_await FetchAt(client, reader, buffer, at));
+  UPWELL_CO_TRY(co_await FetchAt(client, reader, buffer, at, run));
   co_return buffer.slowest;
 }
 
+Reader ReaderOf(const SecondLayout& layout, Client& client, const Reader& reader,
+                const KnownArray::Facts& facts) {
+  const ArrayEntry entry{.spec = facts.entry.spec, .layout = layout.layout};
+  return {std::make_shared<KnownArray>(entry, facts.as_of), reader.snapshot(), reader.id(client)};
+}
+
+// Reads one cell that is wanted anyway, for the digest of starts that comes with it.
+Task<Status> HearStarts(Client& client, const Reader& of_copy, std::span<const Box> boxes) {
+  Box cell = *std::ranges::find_if(boxes, [](const Box& box) { return box.cell_count() > 0; });
+  for (int dim = 0; dim < cell.rank(); ++dim) cell[dim] = {cell[dim].start, cell[dim].start + 1};
+  const Bytes out = Bytes::Allocate(of_copy.layout().cell_bytes());
+  ReadBuffer buffer(of_copy.layout(), {&cell, 1}, out.mutable_data());
+  co_return co_await Fetch(client, of_copy, buffer, {}, {});
+}
+
 // The cover is that of one version, so the cells of both layouts must be of that version too.
-Task<Result<ReadInfo>> Follow(Client& client, const Reader& reader, const KnownArray::Facts& facts,
-                              const Plan& plan, std::span<const Box> boxes, std::byte* out) {
-  ArrayEntry entry{.spec = facts.entry.spec, .layout = plan.layout->layout};
-  const Reader of_copy(std::make_shared<KnownArray>(entry, facts.as_of), reader.snapshot(),
-                       reader.id(client));
+Task<Result<ReadInfo>> Follow(Client& client, const Reader& reader, const Reader& of_copy,
+                              const OneRun& run, const Plan& plan, std::span<const Box> boxes,
+                              std::byte* out) {
+  const Version at = of_copy.array()->facts()->as_of;
   const Layout& layout = reader.layout();
   std::int64_t rest_bytes = 0;
   for (const Box& box : plan.rest) rest_bytes += BytesOf(layout, box);
   Bytes rest = Bytes::Allocate(rest_bytes);
   std::vector<Task<Result<Tier>>> fetches;
-  fetches.push_back(FetchBoxes(client, of_copy, boxes, out, facts.as_of));
+  fetches.push_back(FetchBoxes(client, of_copy, boxes, out, at, run));
   if (rest_bytes > 0)
-    fetches.push_back(FetchBoxes(client, reader, plan.rest, rest.mutable_data(), facts.as_of));
+    fetches.push_back(FetchBoxes(client, reader, plan.rest, rest.mutable_data(), at, run));
   Tier slowest = Tier::kMemory;
   for (const Result<Tier>& tier : co_await WhenAll(std::move(fetches))) {
     UPWELL_CO_TRY(tier);
@@ -163,6 +177,7 @@ Task<std::optional<Result<ReadInfo>>> ReadSecondLayout(Client& client, const Rea
                                                        std::span<std::byte> out,
                                                        Version shape_version) {
   for (int tries = 0; tries < kMaxTries; ++tries) {
+    const OneRun run(client.view());
     // Only the log knows the cover: a write is staged on the nodes of the array's own chunks alone.
     if (!reader.snapshot() && !Sabotaged("trust-old-cover")) {
       const auto refreshed = co_await RefreshArray(client, reader.array_id());
@@ -177,7 +192,14 @@ Task<std::optional<Result<ReadInfo>>> ReadSecondLayout(Client& client, const Rea
     }
     const std::optional<Plan> plan = Cheapest(array, boxes);
     if (!plan) break;
-    const auto read = co_await Follow(client, reader, *facts, *plan, boxes, out.data());
+    const Reader of_copy = ReaderOf(*plan->layout, client, reader, *facts);
+    // A process's first try may only find out which run this is, so a large one would be wasted.
+    if (!run.has_starts() && std::ssize(out) > client.options().message_bytes) {
+      const Status heard = co_await HearStarts(client, of_copy, boxes);
+      if (heard.code() == Code::kUnavailable) co_return heard;
+      continue;
+    }
+    const auto read = co_await Follow(client, reader, of_copy, run, *plan, boxes, out.data());
     if (read.ok() || read.code() == Code::kUnavailable) co_return read;
     // The layout may have been removed or lost, and the array itself still be whole.
     if (read.code() != Code::kVersionGone) break;

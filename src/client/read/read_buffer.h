@@ -21,8 +21,9 @@ struct Share {
     bool held = false;
     Version lo{};
     Version hi{};
-    std::uint64_t starts = 0;  // As in `ReadResponse`.
-    GrantedHold hold = {};     // If it was fetched as a guess.
+    std::uint64_t starts = 0;             // As in `ReadResponse`.
+    MonotonicTime connected_at = kNever;  // As in `Reply`.
+    GrantedHold hold = {};                // If it was fetched as a guess.
     bool redirected = false;   // A crowded node has sent it away, which happens only once.
     bool direct = false;       // Something has failed, so it goes to a member, and the owner first.
     bool unconfirmed = false;  // No sentry has confirmed its answer, so its node is to check.

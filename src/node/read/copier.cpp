@@ -111,7 +111,8 @@ Task<Status> Copier::Fetch(Images::LayoutPtr layout, ChunkKey chunk, Version at,
   }
   if (reply.code() == Code::kUnavailable) shunned_until_[source] = Now() + timeout;
   if (!reply.ok()) co_return without;
-  const auto& [response, cells] = *reply;
+  const pb::CopyImageResponse& response = reply->message;
+  const Bytes& cells = reply->cells;
   if (response.cold()) co_return Error(Code::kWrongNode, "only the owner asks the archive");
   std::optional<ChunkCells> image;
   if (response.masked()) {

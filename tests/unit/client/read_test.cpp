@@ -1,8 +1,10 @@
 // How reads and streams choose nodes and agree on one version, whatever the nodes answer.
 #include <gmock/gmock.h>
 
+#include "client/cluster/metadata.h"
 #include "sim/cluster/fetcher.h"
 #include "unit/client/scripted_cluster.h"
+#include "wire/methods.h"
 
 namespace upwell {
 namespace {
@@ -30,13 +32,74 @@ TEST_F(ReadTest, AsksAnOwnerThatIsBehindAgainAtTheNewestVersion) {
   EXPECT_EQ(node(2).reads.size(), 1);
 }
 
+// Each answer is from a run of its own, until the nodes are asked for the `last` time.
 TEST_F(ReadTest, MixesNoAnswersFromBeforeAndAfterAPutBack) {
-  node(1).starts = node(1).value = 2;
-  node(2).starts = node(2).value = 3;
-  node(1).before_read = [asked = 0](Node& self, const pb::ReadRequest&) mutable {
-    if (++asked > 1) self.starts = self.value = 3;
+  for (const int last : {2, 3}) {
+    node(1).reads.clear();
+    node(2).reads.clear();
+    for (const int id : {1, 2}) {
+      node(id).delay = 1ms;
+      node(id).before_read = [=, this](Node& self, const pb::ReadRequest&) {
+        const int asked = static_cast<int>(self.reads.size());
+        self.starts = self.value = 10 * last + (asked < last ? 2 * asked + id : 0);
+        client_->caller().HangUp(map_.nodes(id - 1).address(), ReadMethod::kChannel);
+      };
+    }
+    EXPECT_THAT(*ReadCells(kOneCellOfEachShard), Each(10 * last));
+  }
+}
+
+// A node that was running before the read is of the same run as the one that lags or leads.
+TEST_F(ReadTest, AsksOnlyOnceThoughNodesStartIfItsOwnKeepRunning) {
+  ASSERT_TRUE(ReadCells(kOneCellOfEachShard).ok());
+  world_.RunFor(1ms);
+  for (const int id : {1, 2}) node(id).starts = id;
+  EXPECT_TRUE(ReadCells(kOneCellOfEachShard).ok());
+  EXPECT_EQ(node(1).reads.size(), 2);
+}
+
+// The second layout has the array in one chunk, but lacks its last steps.
+class ThroughALayout : public ScriptedCluster {
+ protected:
+  ThroughALayout() {
+    Layout copy = *entry_.layout;
+    copy.array = ArrayId{kArray + 1};
+    copy.chunk_shape[0] = 64;
+    entry_.layouts.push_back({.layout = std::make_shared<Layout>(copy)});
+    entry_.layouts.back().covered.Add(0, 56);
+    Resize(64);
+    EXPECT_TRUE(world_.Run(RefreshArray(*client_, ArrayId{kArray})).ok());
+    for (Node& each : nodes_) each.hi = Raw(kLatest);
+  }
+
+  // Old connections end, as they do when the nodes stop.
+  void StartRun(std::uint8_t run) {
+    for (Node& each : nodes_) each.starts = each.value = run;
+    for (const auto& listed : map_.nodes())
+      client_->caller().HangUp(listed.address(), ReadMethod::kChannel);
+  }
+};
+
+TEST_F(ThroughALayout, NoCellsOfTwoRunsAreJoined) {
+  StartRun(1);
+  node(2).before_read = [this](Node& self, const pb::ReadRequest&) {
+    if (self.reads.size() == 1) StartRun(2);
   };
-  EXPECT_THAT(*ReadCells(kOneCellOfEachShard), Each(3));
+  EXPECT_THAT(*ReadCells({0, 64}), Each(2));
+}
+
+TEST_F(ThroughALayout, TheCoverOfAnUndoneRunIsNotFollowed) {
+  StartRun(1);
+  ASSERT_THAT(*ReadCells({0, 64}), Each(1));
+  StartRun(1);
+  for (Node& each : nodes_) {
+    each.before_read = [this](Node& self, const pb::ReadRequest& request) {
+      if (self.starts == 1) StartRun(2);
+      entry_.layouts.back().covered = {};
+      self.value = request.array() == kArray ? 2 : 0;
+    };
+  }
+  EXPECT_THAT(*ReadCells({0, 64}), Each(2));
 }
 
 TEST_F(ReadTest, AClusterOfTheReleaseBeforeLastIsNeitherReadNorWritten) {

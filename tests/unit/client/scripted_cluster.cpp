@@ -108,7 +108,9 @@ Result<Version> ScriptedCluster::Write(Range range) {
 std::int64_t ScriptedCluster::BytesAsked(const pb::ReadRequest& request) const {
   std::int64_t bytes = 0;
   for (const pb::Selection& selection : request.selections()) {
-    const Cuts cuts(*entry_.layout, *DecodeBox(selection.box()));
+    const Layout& layout =
+        request.array() == kArray ? *entry_.layout : *entry_.layouts.at(0).layout;
+    const Cuts cuts(layout, *DecodeBox(selection.box()));
     for (const std::int64_t ordinal : selection.ordinals()) bytes += cuts[ordinal].box.cell_count();
   }
   return bytes;
