@@ -1,12 +1,13 @@
 // A request to commit that was delayed past the write window, by committers that saw little of it.
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
 
 namespace upwell::sim {
 namespace {
+
+using testing::Each;
 
 class DelayedCommit : public testing::Test {
  protected:
@@ -68,37 +69,37 @@ TEST_F(DelayedCommit, StandsWithinTheWindow) {
   EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_COMMITTED);
 }
 
-TEST_F(DelayedCommit, StandsUntilShortlyBeforeTheWindowEnds) {
-  scenario.world.RunFor(kWindow - 2s);
-  EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_COMMITTED);
-}
-
-TEST_F(DelayedCommit, IsRefusedAsSoonAsTheWindowHasPassed) {
-  for (int i = 0; i < 8; ++i) {  // At every point between two of the committer's records.
-    scenario.world.RunFor(700ms);
-    change.set_id_low(change.id_low() + 1);
-    change.mutable_edits(0)->mutable_create_group()->set_name(fmt::format("late-{}", i));
-    change.set_began(Raw(scenario.world.Run(scenario.testbed.client.RecentPosition())));
-    scenario.world.RunFor(kWindow);
-    pb::CommitResponse::Verdict verdict = Deliver();
-    if (verdict == pb::CommitResponse::VERDICT_NOT_NOW) {  // The log has yet to catch up.
-      scenario.world.RunFor(1s);
-      verdict = Deliver();
-    }
-    EXPECT_EQ(verdict, pb::CommitResponse::VERDICT_TOO_OLD) << i;
-  }
-}
-
-class ShortWindow : public DelayedCommit {
+class AnyWindow : public testing::WithParamInterface<Duration>, public DelayedCommit {
  protected:
-  static constexpr Duration kShort = 4s;
-  ShortWindow() : DelayedCommit(kShort) {}
-};
+  AnyWindow() : DelayedCommit(GetParam()) {}
 
-// Expected to fail. See the README's known issues.
-TEST_F(ShortWindow, RefusesACommitAsSoonAsItHasPassed) {
-  scenario.world.RunFor(kShort);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Deliver(), pb::CommitResponse::VERDICT_COMMITTED), "Deliver");
+  // The verdicts on requests that took so long, made at every point between two horizons.
+  std::vector<pb::CommitResponse::Verdict> DeliverAfter(Duration delay) {
+    std::vector<pb::CommitResponse::Verdict> verdicts;
+    for (int i = 0; i < 8; ++i) {
+      scenario.world.RunFor(730ms);
+      change.set_id_low(change.id_low() + 1);
+      change.mutable_edits(0)->mutable_create_group()->set_name(fmt::format("late-{}", i));
+      change.set_began(Raw(scenario.world.Run(scenario.testbed.client.RecentPosition())));
+      scenario.world.RunFor(delay);
+      verdicts.push_back(Deliver());
+      if (verdicts.back() == pb::CommitResponse::VERDICT_NOT_NOW) {  // The log has yet to catch up.
+        scenario.world.RunFor(1s);
+        verdicts.back() = Deliver();
+      }
+    }
+    return verdicts;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, AnyWindow, testing::Values<Duration>(1s, 2s, 4s, 9s, 20s));
+
+TEST_P(AnyWindow, LetsACommitStandUntilShortlyBeforeItEnds) {
+  const Duration spared = std::min<Duration>(2s, GetParam() / 4);
+  EXPECT_THAT(DeliverAfter(GetParam() - spared), Each(pb::CommitResponse::VERDICT_COMMITTED));
+}
+
+TEST_P(AnyWindow, RefusesACommitAsSoonAsItHasPassed) {
+  EXPECT_THAT(DeliverAfter(GetParam()), Each(pb::CommitResponse::VERDICT_TOO_OLD));
 }
 
 TEST_F(DelayedCommit, IsRefusedByACommitterThatStartedSince) {

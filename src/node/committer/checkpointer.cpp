@@ -23,9 +23,6 @@ constexpr std::int64_t kLogReserveDivisor = 4;
 constexpr std::int64_t kStuckTrimDivisor = 8;
 constexpr std::int64_t kMaxStoredBacklogBytes = 16 * kMiB;
 constexpr int kTicksPerPeriod = 40;
-constexpr int kStalledPeriods = 2;  // Positions that were noted further apart have a gap.
-// A write window of fewer periods cannot spare one, so it ends a little late instead of early.
-constexpr int kLongWindowPeriods = 10;
 // A trim may write this many bytes of catalog for each that it frees. A record counts as so many.
 constexpr std::int64_t kTrimCostFactor = 8;
 constexpr std::int64_t kRecordBytes = 256;
@@ -229,9 +226,7 @@ Version Checkpointer::DueWriteHorizon() {
     due_write_horizon_ = std::max(due_write_horizon_, std::prev(fresh)->second);
   }
   // The log may have reached the next position that was noted just after that one.
-  const bool is_long = options_.write_window >= kLongWindowPeriods * options_.upkeep_period;
-  const Duration slack = is_long ? Duration{} : kStalledPeriods * options_.upkeep_period;
-  if (last_passed_at_ <= Now() - options_.write_window - slack) {
+  if (last_passed_at_ <= Now() - options_.write_window) {
     if (fresh == positions_.end()) fresh = positions_.emplace(fresh, Now(), log_.state().version);
     due_write_horizon_ = std::max(due_write_horizon_, Version{Raw(fresh->second) + 1});
   }
@@ -242,7 +237,7 @@ Version Checkpointer::DueWriteHorizon() {
 Task<> Checkpointer::AdvanceHorizon() {
   positions_.emplace_back(Now(), log_.state().version);
   for (;;) {
-    co_await Sleep(options_.upkeep_period);
+    co_await Sleep(options_.horizon_period());
     const LogState& state = log_.state();
     Version horizon = state.horizon;
     if (positions_.empty() || positions_.back().second != state.version)

@@ -1,6 +1,7 @@
 // A node's settings.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -57,6 +58,9 @@ struct NodeOptions {
   Duration flush_time{};               // See `BacklogBudget`.
   Duration scrub_period = 24h;         // The scrub reads nothing twice in this time.
   std::int64_t scrub_rate_bytes_per_s = 2 * kMiB;  // From the archive, on each node.
+
+  // How often the committer logs a horizon. A write window ends up to two of these early.
+  Duration horizon_period() const { return std::min(upkeep_period, write_window / 10); }
 
   Release release = ThisRelease();
   std::uint64_t ignore_hashes_through = 0;  // See `LogMachine::Options`.

@@ -10,7 +10,6 @@ constexpr Duration kBarrierRetryDelay = 20ms;
 // Bounds the barriers that etcd passes while the committer is silent. If that is from load,
 // more would overload etcd too, and then no committer could come back.
 constexpr Duration kDirectGapPerMember = 1ms;
-constexpr int kStillPeriods = 2;  // A committer logs a record in each upkeep period.
 
 Status OutOfTouch() { return {Code::kUnavailable, "this node cannot reach the log in etcd"}; }
 
@@ -94,8 +93,8 @@ void Barriers::NoteMovement() {
 // or in a paused committer. It must not land after a reader has found its writes missing.
 Task<Status> Barriers::ShutOutOldBatch(MonotonicTime began) {
   NoteMovement();
-  const Duration limit = std::max(options_.write_window, kStillPeriods * options_.upkeep_period);
-  if (began - moved_after_ < limit || store_is_full_ || !log_.InGoodStanding()) co_return Status();
+  if (began - moved_after_ < options_.write_window || store_is_full_ || !log_.InGoodStanding())
+    co_return Status();
   const Status filled = co_await follower_.FillNextBatch();
   if (filled.ok()) moved_after_ = std::max(moved_after_, began);
   // Reads go on. It refuses the old batch too, which its appender gives up.
