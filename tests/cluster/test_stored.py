@@ -1,6 +1,5 @@
 """Opens the clusters that earlier releases stored. See stored_cluster.py."""
 
-import contextlib
 import os
 import shutil
 import subprocess
@@ -143,6 +142,8 @@ def test_what_an_earlier_release_attached_gives_its_cells_or_an_error(cluster, s
         with pytest.raises(package.DataLoss, match="--trust-times"):
             package.refresh_files(db[name])
         package.refresh_files(db[name], trust_times=True)
+    for name in stored_attached.REFRESHED:
+        package.refresh_files(db[name])
     for name in ["netcdf3", "netcdf4", *stored_attached.REFRESHED]:
         np.testing.assert_array_equal(db[name]["v"][:], want[:steps], name)
         package.refresh_files(db[name])
@@ -163,7 +164,6 @@ def test_what_an_earlier_release_attached_gives_its_cells_or_an_error(cluster, s
         np.testing.assert_array_equal(db[name]["v"][:], want, name)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 recorded only a time")
 @pytest.mark.parametrize("release", ["0.2.0"])
 def test_a_chunk_that_was_rewritten_under_an_earlier_time_is_refused(sources, request):
     """As on a file server whose clock lags, before the upgrade."""
@@ -172,5 +172,25 @@ def test_a_chunk_that_was_rewritten_under_an_earlier_time_is_refused(sources, re
     shutil.copyfile(sources / "zarr3/v/c/3/0/0", chunk)
     os.utime(chunk, ns=(old.st_atime_ns, old.st_mtime_ns))
     db = request.getfixturevalue("cluster").connect()
-    with contextlib.suppress(package.DataLoss):
-        np.testing.assert_array_equal(db["zarr3/v"][4], stored_attached.dataset()["v"][4])
+    with pytest.raises(package.DataLoss, match=r"sources/zarr3/v .*--refresh"):
+        db["zarr3/v"][4]
+
+
+@pytest.mark.parametrize("release", ["0.2.0"])
+@pytest.mark.parametrize("name", stored_attached.REFRESHED)
+def test_a_store_that_is_pinned_by_time_gives_no_cells_until_it_is_refreshed(cluster, name):
+    db, want = cluster.connect(), stored_attached.dataset()["v"].values[:7].copy()
+    want[stored_attached.WRITTEN] = -1
+    array, before = db[name]["v"], want.copy()
+    frozen = array.snapshot("before")
+    array[5, 0, 0] = want[5, 0, 0] = -2
+    db.flush()
+    db.evict("disk")
+    for read in (lambda: array[5], lambda: array[6], lambda: frozen[6]):
+        with pytest.raises(package.DataLoss, match="--refresh"):
+            read()
+    with pytest.raises(package.DataLoss, match="--refresh"):
+        array.reduce("sum")
+    package.refresh_files(db[name])
+    np.testing.assert_array_equal(array[:], want)
+    np.testing.assert_array_equal(frozen[:], before)

@@ -148,16 +148,25 @@ Task<Result<std::vector<pb::SourcePart>>> SourceService::Record(AttachedArray ar
   co_return parts;
 }
 
-// What 0.2.0 attached comes first in a manifest.
+// All of them if 0.2.0 attached any Zarr array here, and otherwise none.
 Task<Result<std::vector<pb::SourcePart>>> SourceService::PartsToRenew(AttachedArray array) {
   std::vector<pb::SourcePart> parts;
   if (!array) co_return parts;
-  auto found = co_await reader_.manifests().Find(array, {0, 1});
-  UPWELL_CO_TRY(found);
-  if (found->empty() || !IsPinnedByTime(*found->front())) co_return parts;
-  found = co_await reader_.manifests().Find(array, {0, array.source->stop()});
-  UPWELL_CO_TRY(found);
-  for (const Manifests::Part& part : *found) parts.push_back(*part);
+  // What it attached comes before any that has stamps, but may follow other files.
+  const auto is_zarr = [](const Manifests::Part& part) { return part->has_zarr(); };
+  for (std::int64_t start = 0; start < array.source->stop();) {
+    const Range indices{start, start + kIndicesPerListing};
+    UPWELL_CO_LET(some, co_await reader_.manifests().Find(array, indices));
+    start = indices.stop;
+    if (!some.empty())
+      start = std::max(start, some.back()->start() + some.back()->shape(array.source->axis()));
+    const auto zarr = std::ranges::find_if(some, is_zarr);
+    if (zarr == some.end()) continue;
+    if (!IsPinnedByTime(**zarr)) break;
+    UPWELL_CO_LET(all, co_await reader_.manifests().Find(array, {0, array.source->stop()}));
+    for (const Manifests::Part& part : all) parts.push_back(*part);
+    break;
+  }
   co_return parts;
 }
 

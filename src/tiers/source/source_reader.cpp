@@ -29,6 +29,15 @@ constexpr std::int64_t kDecodingEffort = 4;
 constexpr double kLoadsRemembered = 64;
 constexpr Duration kSurveyTurn = 1min;
 
+// A rewrite under an earlier time would not show. Only the user can say that there has been none.
+Status NeedsRefresh(const std::string& path) {
+  return Error(
+      Code::kDataLoss,
+      "{} was attached by Upwell 0.2.0, which recorded too little to notice every change. "
+      "If it has not been rewritten since, run `upwell attach --refresh`; if it has, --replace",
+      path);
+}
+
 std::int64_t CellBytesIn(const pb::SourcePart& part) {
   return CellType::Named(part.encoding().dtype())->bytes;
 }
@@ -189,8 +198,10 @@ Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk,
   for (const Box& box : hidden)
     std::erase_if(cuts, [&](const Cut& cut) { return Hides(box, in_array(cut)); });
   std::int64_t largest_bytes = 1;
-  for (const Cut& cut : cuts)
+  for (const Cut& cut : cuts) {
+    if (IsPinnedByTime(*cut.part)) co_return NeedsRefresh(cut.part->path());
     largest_bytes = std::max(largest_bytes, BytesBehind(*cut.part, cut.box));
+  }
   const std::int64_t reserved_bytes = std::max(2 * layout->chunk_bytes(), kMiB);
   Semaphore::Permit memory;
   if (largest_bytes > reserved_bytes)
