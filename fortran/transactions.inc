@@ -125,6 +125,7 @@ logical function busy(transaction)
 end function
 
 ! Makes every later commit one rank's part of a collective write. Ranks count from 0, as in MPI.
+! All give the run's one key from `upwell_new_key`. See `upwell_transaction_share` in upwell_c.h.
 ! `broadcast` is for upwell_mpi, whose ranks have just had a new key broadcast, and need not meet.
 subroutine share(transaction, key, rank, ranks, stat, errmsg, broadcast)
   class(upwell_transaction), intent(in) :: transaction

@@ -34,9 +34,8 @@ comes twice, and it is now used as soon as it exists.
   look for that word only when a write fails, so a healthy run pays nothing. Once they have found it, they write no more.
 - A run that has already written is left alone. Ending it would let a job that was submitted twice stop a healthy model.
 
-What is left: rank 0 of one job and rank 1 of another, which write before any other rank of either has started. Nothing that
-the two know differs. The launcher's variables would tell, but a run may span several launches, and a launcher inside a
-Slurm job gives its ranks different steps. Refusing keys that users choose would break the programs of 0.3.0's manual.
+That left rank 0 of one job and rank 1 of another, which write before any other rank of either has started. Launchers' names and
+[issued keys](bug-collective-key-mixes-runs.md) now keep those apart.
 
 The simulator's ranks have new keys and do not meet. Meetings are tested on real processes, in
 `tests/python/test_collective.py` and in the fault campaigns.

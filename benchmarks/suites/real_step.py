@@ -98,7 +98,7 @@ def rank_box(model: Model, step: int, rank: int) -> Box:
 class Rank:
     def __init__(self, args: argparse.Namespace, cluster: Any, array: Any, rank: int) -> None:
         self.args, self.array, self.rank = args, array, rank
-        self.steps = cluster.collective(key=str(args.start), rank=rank, ranks=args.ranks) if (
+        self.steps = cluster.collective(key=args.key, rank=rank, ranks=args.ranks) if (
             args.how == "collective") else None  # fmt: skip
 
     def write(self, box: Box, cells: Any, start: float) -> tuple[float, float]:
@@ -251,7 +251,12 @@ def main() -> None:
     parser.add_argument("--part", type=int, default=0, help="this machine's number, from 0")
     parser.add_argument("--parts", type=int, default=1, help="how many machines there are")
     parser.add_argument("--start", type=float, default=time.time() + 20, help="as a Unix time")
+    parser.add_argument("--key", help="for `collective`: one `Cluster.new_key()` for all machines")
     args = parser.parse_args()
+    if args.how == "collective" and not args.key:
+        if args.parts > 1:
+            parser.error("give all machines one --key")
+        args.key = upwell.Cluster.new_key()
     model = MODELS[args.model]
     args.name, args.ranks = args.name or model.name, args.ranks or int(np.prod(model.rank_grid))
     if args.phase == "sink":

@@ -145,7 +145,10 @@ struct Emptied {
 // Before their first write, the ranks that have one key meet, and so form a run. Only their parts
 // commit together. Any other process that has that key gets kAlreadyExists, or a run of its own.
 struct RankPart {
-  std::string key;           // The same on all ranks, and new for each run of the program.
+  // The same on all ranks, and new for each run of the program. Unless it is from
+  // `Cluster::NewKey`, it joins only the ranks of one launcher's job, or if there is no launcher,
+  // of one process.
+  std::string key;
   std::uint64_t number = 0;  // Counts the run's collective writes.
   int rank = 0;
   int ranks = 1;

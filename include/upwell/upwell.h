@@ -204,6 +204,8 @@ class Cluster {
   // A commit that fails leaves its tickets as they were.
   Status Commit(const Transaction& transaction) const;
   void CommitAsync(Transaction transaction, std::function<void(Status)> done) const;
+  // Issues a `RankPart::key` for one run. Hand it to all of that run's ranks. It is plain text.
+  static std::string NewKey();
   // Begins a run of collective writes, and gives what to copy into each of its transactions. The
   // ranks then meet in the background, and not only at their first write.
   RankPart JoinRun(RankPart part) const;

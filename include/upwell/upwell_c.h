@@ -222,15 +222,16 @@ upwell_code upwell_transaction_wait(upwell_transaction* transaction);
 /* Whether that wait would block. */
 int upwell_transaction_busy(const upwell_transaction* transaction);
 /* Makes every later commit or start one rank's part of a collective write, in which the parts of
- * all the ranks commit at once or not at all. All give the same key, which must be new for each
- * run, and commit equally often. They meet in the background, and no other process can then take
- * a rank's place. */
+ * all the ranks commit at once or not at all. All give the run's one key from `upwell_new_key`, and
+ * commit equally often. They meet in the background, and no other process can then take a rank's
+ * place. A key of your own choice joins only the ranks of one launcher's job, or of one process. */
 upwell_code upwell_transaction_share(upwell_transaction* transaction, const void* key, size_t bytes,
                                      int rank, int ranks);
 /* The same for upwell_mpi.h, whose ranks have met already: they have just had a new key broadcast.
  */
 upwell_code upwell_transaction_share_broadcast(upwell_transaction* transaction, const void* key,
                                                size_t bytes, int rank, int ranks);
+/* Issues a key for one run. It has only letters and digits, and no zero at its end. */
 void upwell_new_key(unsigned char key[UPWELL_KEY_BYTES]);
 
 #ifdef __cplusplus

@@ -64,6 +64,7 @@ void BindTransaction(nb::module_& module) {
   module.attr("MAX_BYTES_PER_WRITE") = kMaxBytesPerWrite;
   module.def("fail_at_exit", [] { FailAtExitIf([] { return true; }); });
   nb::class_<RankPart>(module, "RankPart")
+      .def_static("new_key", &Cluster::NewKey)
       .def_static("join", [](const Cluster& cluster, Name key, int rank, int ranks,
                              bool broadcast) {
         return cluster.JoinRun(

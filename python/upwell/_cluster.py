@@ -1,12 +1,12 @@
 """A connection to a cluster."""
 
 import os
-import uuid
 from collections.abc import Iterable
 from contextlib import AbstractContextManager
 from datetime import datetime
 from typing import Any, Literal
 
+from upwell import _native
 from upwell._array import Array
 from upwell._catalog import join
 from upwell._collective import Collective
@@ -50,19 +50,25 @@ class Cluster(Namespace):
         self._session.client.wait(join("", name), wait_limit(timeout))
         return self.open(name)
 
+    @staticmethod
+    def new_key() -> str:
+        """Issues a key for one run of `collective`. Hand it to all of that run's ranks."""
+        return _native.RankPart.new_key()
+
     def collective(
         self, comm: Any = None, *, key: str | None = None, rank: int = 0, ranks: int = 1
     ) -> Collective:
         """Writes that go on behind the caller, and commit for all ranks at once or not at all.
 
         All ranks of mpi4py's `comm` call this together. Without MPI, each gives its `rank`, the
-        count of `ranks`, and one `key` that is new for each run. With neither, it writes alone.
+        count of `ranks`, and the run's one `key` from `new_key`. With neither, it writes alone.
+        A key of your own choice joins only the ranks of one launcher's job, or of one process.
         """
         if comm is not None:
-            key, rank, ranks = comm.bcast(uuid.uuid4().hex), comm.Get_rank(), comm.Get_size()
+            key, rank, ranks = comm.bcast(self.new_key()), comm.Get_rank(), comm.Get_size()
         if not 0 <= rank < ranks or (key is None and ranks > 1):
             raise ValueError(f"rank {rank} of {ranks} needs to be one of them, and needs their key")
-        key = key or uuid.uuid4().hex
+        key = key or self.new_key()
         return Collective(self._session, key, rank, ranks, broadcast=comm is not None)
 
     def prepare(self) -> Part:

@@ -4,13 +4,13 @@
 #include <cmath>
 #include <future>
 #include <mutex>
-#include <random>
 
 #include "api/c_handles.h"
 #include "api/exit_status.h"
 #include "api/step_labels.h"
 #include "base/bytes.h"
 #include "base/range_set.h"
+#include "client/write/run_keys.h"
 #include "client/write/tickets.h"
 #include "grid/attribute_numbers.h"
 #include "log/catalog_rules.h"
@@ -349,8 +349,8 @@ upwell_code upwell_transaction_share_broadcast(upwell_transaction* transaction, 
 }
 
 void upwell_new_key(unsigned char key[UPWELL_KEY_BYTES]) {
-  std::random_device random;
-  std::generate_n(key, UPWELL_KEY_BYTES, [&] { return random(); });
+  static_assert(UPWELL_KEY_BYTES == kKeyBytes);
+  std::ranges::copy(NewKey(), key);
 }
 
 }  // extern "C"

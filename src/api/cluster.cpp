@@ -15,7 +15,6 @@
 #include "client/cluster/guarded.h"
 #include "client/cluster/metadata.h"
 #include "client/labels/shared_labels.h"
-#include "client/write/launcher.h"
 #include "client/write/tickets.h"
 #include "client/write/write.h"
 #include "grid/reference.h"
@@ -59,12 +58,12 @@ bool MustMeet(const RankPart& part) {
   return part.ranks > 1 && !part.key_was_broadcast && !part.run;
 }
 
-std::shared_ptr<RankRun> NewRun() {
+std::shared_ptr<RankRun> NewRun(const RankPart& part) {
   std::random_device device;
   std::uniform_int_distribution<std::uint64_t> random;
   auto run = std::make_shared<RankRun>();
   run->id = {random(device), random(device)};
-  run->launch = LaunchOfProcess();
+  run->circle = CircleOf(part.key);
   return run;
 }
 
@@ -77,7 +76,7 @@ Transaction WithRunOfProcess(Transaction transaction) {
   if (!transaction.share || !MustMeet(*transaction.share)) return transaction;
   transaction.share->run = runs_of_process.With([&](RunsOfProcess& runs) {
     auto& run = runs[{getpid(), transaction.share->key, transaction.share->rank}];
-    if (!run) run = NewRun();
+    if (!run) run = NewRun(*transaction.share);
     return run;
   });
   return transaction;
@@ -204,9 +203,11 @@ void Cluster::CommitAsync(Transaction transaction, std::function<void(Status)> d
       std::move(done));
 }
 
+std::string Cluster::NewKey() { return upwell::NewKey(); }
+
 RankPart Cluster::JoinRun(RankPart part) const {
   if (!MustMeet(part)) return part;
-  part.run = NewRun();
+  part.run = NewRun(part);
   state_->RunAsync(
       state_->pool->NextIoNumber(), [part](Client& client) { return MeetRanks(client, part); },
       std::function<void(Status)>([](const Status&) {}));

@@ -1,6 +1,8 @@
 """Ranks hand over their tiles, and the step appears whole or not at all."""
 
 import contextlib
+import multiprocessing
+import os
 import subprocess
 import sys
 import time
@@ -90,8 +92,8 @@ def test_a_key_that_is_used_again_saves_nothing_and_says_so(store, field):
 OLD_RUN = """
 import sys, time, upwell
 cluster = upwell.connect(sys.argv[1])
-field, whole_steps = cluster[sys.argv[2]], int(sys.argv[3])
-ranks = [cluster.collective(key=field.name, rank=r, ranks=2) for r in range(1 + (whole_steps >= 0))]
+field, whole_steps, key = cluster[sys.argv[2]], int(sys.argv[3]), sys.argv[4]
+ranks = [cluster.collective(key=key, rank=r, ranks=2) for r in range(1 + (whole_steps >= 0))]
 for step in range(max(whole_steps, 0) + 1):
     for rank, steps in enumerate(ranks[: 1 + (step < whole_steps)]):
         with steps.part() as part:
@@ -106,15 +108,15 @@ time.sleep(60)
 @pytest.mark.parametrize("order", [(0, 1), (1, 0)])
 def test_a_key_that_is_used_again_never_mixes_two_runs(store, name, whole_steps, killed, order):
     """The old run has left rank 0's part waiting. With -1, its rank 1 never even started."""
-    field = store.create_array(name, (2, 2), "i4")
-    command = [sys.executable, "-c", OLD_RUN, store.address, name, str(whole_steps)]
+    field, key = store.create_array(name, (2, 2), "i4"), store.new_key()
+    command = [sys.executable, "-c", OLD_RUN, store.address, name, str(whole_steps), key]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as old:
         old.stdout.readline()
         if killed:
             old.kill()
         ranks = {}
         for rank in order:
-            ranks[rank] = store.collective(key=name, rank=rank, ranks=2)
+            ranks[rank] = store.collective(key=key, rank=rank, ranks=2)
             time.sleep(0.1)
         for step in range(2):
             for rank in order:
@@ -154,19 +156,50 @@ def test_ranks_meet_only_those_of_their_own_launch(store, name, monkeypatch, lau
     assert members[0][:].tolist() == [1, 1]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="with no launcher, they send just what the two ranks of one job would"
-)
-def test_two_jobs_with_one_key_share_no_step_before_any_rank_comes_twice(store, name):
-    members = [store.create_array(f"{name}/m{number}", 2, "i4") for number in range(2)]
-    ranks = join(store, 2, name)  # Rank 0 is of one member's job, and rank 1 of the other's.
-    for rank, steps in enumerate(ranks):
-        with steps.part() as part:
-            part.write(members[rank], rank, 1)
-    for steps in ranks:
-        with contextlib.suppress(upwell.Error):
-            steps.wait()
-    assert [len(set(member[:].tolist())) for member in members] == [1, 1]
+def write_as_rank(address, name, key, rank, timeout):
+    cluster = upwell.connect(address, timeout=timeout)
+    try:
+        with cluster.collective(key=key, rank=rank, ranks=2) as steps, steps.part() as part:
+            part.write(cluster[name], rank, 1)
+    except upwell.Unavailable as error:
+        return str(error)
+    return "saved"
+
+
+def in_two_processes(store, name, key, timeout):
+    calls = [(store.address, name, key, rank, timeout) for rank in range(2)]
+    with multiprocessing.get_context("fork").Pool(2, maxtasksperchild=1) as processes:
+        return processes.starmap(write_as_rank, calls, chunksize=1)
+
+
+@pytest.fixture
+def no_launcher(monkeypatch):
+    for variable in list(os.environ):
+        if variable.startswith(("SLURM_", "PBS_", "LSB_", "FLUX_", "PMI")):
+            monkeypatch.delenv(variable)
+
+
+@pytest.mark.parametrize("launch", [{}, {"TORCHELASTIC_RUN_ID": "none"}], ids=str)
+@pytest.mark.parametrize("key", ["run 1", "0123456789abcdef"])
+def test_a_chosen_key_joins_no_two_processes(store, name, no_launcher, monkeypatch, key, launch):
+    """Rank 0 may be of one job, and rank 1 of another."""
+    array = store.create_array(name, 2, "i4")
+    join(store, 2, name)  # The children inherit all that this process knows of itself.
+    for variable, value in launch.items():
+        monkeypatch.setenv(variable, value)
+    outcomes = in_two_processes(store, name, key, timeout=2)
+    assert all("Cluster.new_key()" in outcome for outcome in outcomes), outcomes
+    assert array[:].tolist() == [0, 0]
+
+
+@pytest.mark.parametrize("how", ["issued", "launched"])
+def test_processes_meet_by_an_issued_key_or_in_one_job(store, name, no_launcher, monkeypatch, how):
+    array = store.create_array(name, 2, "i4")
+    if how == "launched":
+        monkeypatch.setenv("SLURM_JOB_ID", "7")
+    key = store.new_key() if how == "issued" else name
+    assert in_two_processes(store, name, key, timeout=60) == ["saved", "saved"]
+    assert array[:].tolist() == [1, 1]
 
 
 def test_a_run_whose_key_is_disputed_writes_no_more(store, field):

@@ -8,6 +8,7 @@ from functools import partial
 
 from support.command import Json
 
+import upwell
 from scorecard.rig import Rig
 from scorecard.row import FAILED_CALLS, Figure, Results, Row, Trial
 
@@ -45,7 +46,9 @@ def real_step(how: str, trial: Trial) -> Results:
         rig.limit(node, LINK_MBIT_S)
     before = sum(rig.traffic(node).received_bytes for node in rig.nodes)
     at = f"--start={time.time() + LEAD_S}"
-    running = start("write", rig.clients, at, f"--how={how}"), start("sweep", rig.clients, at)
+    key = getattr(upwell.Cluster, "new_key", lambda: "step")()  # 0.4.0 issues none, and takes any.
+    writing = start("write", rig.clients, at, f"--how={how}", f"--key={key}")
+    running = writing, start("sweep", rig.clients, at)
     ranks, jobs = ([finish() for finish in phase] for phase in running)
     received = sum(rig.traffic(node).received_bytes for node in rig.nodes) - before
     failed = sum(machine["failed"] for machine in ranks + jobs)

@@ -1,13 +1,16 @@
 #include "client/write/launcher.h"
 
 #include <cstdlib>
+#include <string_view>
 
 namespace upwell {
 namespace {
 
 std::string Setting(const char* name) {
   const char* value = secure_getenv(name);
-  return value != nullptr && *value != '\0' ? std::string(name) + "=" + value + " " : "";
+  // torchrun calls every run "none", unless it is given a name.
+  const bool is_set = value != nullptr && *value != '\0' && std::string_view(value) != "none";
+  return is_set ? std::string(name) + "=" + value + " " : "";
 }
 
 std::string FirstOf(std::initializer_list<const char*> names) {

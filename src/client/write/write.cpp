@@ -407,7 +407,7 @@ Task<Result<PlannedChange>> PlanPart(Client& client, const Transaction& transact
 WriteId SharedId(const std::string& name) { return {Checksum(name, 1), Checksum(name, 2)}; }
 
 WriteId MeetingId(const RankPart& share, std::uint64_t meeting) {
-  return SharedId(fmt::format("meeting {} {}{}", meeting, share.run->launch, share.key));
+  return SharedId(fmt::format("meeting {} {}{}", meeting, share.run->circle.name, share.key));
 }
 
 WriteId IdOfWrite(const RankPart& share) {
@@ -462,6 +462,17 @@ Status KeyIsDisputed() {
   return {Code::kAlreadyExists, "two processes have had one rank; give each run a new key"};
 }
 
+Status HaveNotMet(const RankRun& run, std::uint64_t meeting, const Status& cause) {
+  std::string text = cause.message();
+  if (meeting > 0) {
+    text = fmt::format(
+        "the ranks have failed to meet again ({}); if one was cut off for longer than the write "
+        "window, start over with a new key",
+        text);
+  }
+  return {Code::kUnavailable, run.circle.rule.empty() ? text : text + "; " + run.circle.rule};
+}
+
 // Gives the write's `failure` so far, or else one that keeps this rank out of the run.
 Task<Status> EnterRun(Client& client, const RankPart& share, Status failure) {
   RankRun& run = *share.run;
@@ -482,16 +493,7 @@ Task<Status> EnterRun(Client& client, const RankPart& share, Status failure) {
       run.last_missed_write = share.number;
       if (!failure.ok()) co_return failure;
       // Whatever became of the meeting, no part of this write was sent.
-      if (missed.code() == Code::kUnavailable && meeting > 0) {
-        co_return Error(Code::kUnavailable,
-                        "the ranks have failed to meet again ({}); if one was cut off "
-                        "for longer than the write window, start over with a new key",
-                        missed.message());
-      }
-      if (missed.code() == Code::kUnavailable && !run.launch.empty()) {
-        co_return Error(Code::kUnavailable, "{}; only processes with {}count as ranks of this run",
-                        missed.message(), run.launch);
-      }
+      if (missed.code() == Code::kUnavailable) co_return HaveNotMet(run, meeting, missed);
       if (missed.code() != Code::kOutcomeUnknown) co_return missed;
       co_return Status(Code::kUnavailable, "the ranks could not meet, as the cluster was silent");
     }

@@ -5,6 +5,7 @@
 
 #include "client/cluster/client.h"
 #include "client/write/change.h"
+#include "client/write/run_keys.h"
 #include "upwell/transaction.h"
 
 namespace upwell {
@@ -14,8 +15,8 @@ namespace upwell {
 struct RankRun {
   static constexpr std::uint64_t kNone = -1;
 
-  WriteId id;          // Of this rank's part in a meeting, so that it can ask again.
-  std::string launch;  // Processes meet only if they agree in `LaunchOfProcess`.
+  WriteId id;  // Of this rank's part in a meeting, so that it can ask again.
+  Circle circle;
   std::atomic<Version> met_at{};
   // Two processes have claimed one rank, so those who met may be of two jobs. It writes no more.
   std::atomic<bool> disputed = false;
