@@ -1,5 +1,6 @@
 """A process that outlives its cluster must not take what comes next for it."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -261,17 +262,26 @@ def test_a_ticket_from_an_undone_run_commits_nothing(make_cluster, tmp_path, way
         go_back()
 
 
-@pytest.mark.xfail(raises=upwell.Unavailable, reason="the process keeps the undone run's map")
-def test_a_new_connection_writes_after_all_disks_are_put_back(cluster, tmp_path):
+@pytest.mark.parametrize("log", ["longer", "shorter"])
+@pytest.mark.parametrize("first", ["old handle", "new connection"])
+def test_a_program_writes_on_after_all_disks_are_put_back(cluster, tmp_path, log, first):
     cluster.connect(timeout=21).create_array("a", (60, 20000), "int32", chunks=(1, 10000))
     copy = take_copy(cluster, tmp_path / "copy")
+    old = cluster.connect(timeout=8)["a"]
+    for _ in range(600):
+        old[0, 0] = 2
     for _ in range(2):  # Each start makes the map's version higher.
         cluster.down()
         cluster.up()
-    old = cluster.connect(timeout=8)["a"]
     old[:] = 2
     put_back(cluster, copy)
     other = cluster.connect(timeout=22)["a"]
-    for _ in range(1500):  # The log grows longer than it was.
+    for _ in range(1500 if log == "longer" else 0):
         other[0, 0] = 1
+
+    if first == "old handle":
+        refused = pytest.raises(upwell.Unavailable, match="connect again")
+        with refused if log == "shorter" else contextlib.nullcontext():
+            old[:] = 4
     cluster.connect(timeout=8)["a"][:] = 3
+    assert (other[:] == 3).all()

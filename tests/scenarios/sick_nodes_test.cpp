@@ -387,7 +387,7 @@ TEST(Complaints, IdleClientsSpareANodeThatHasRestarted) {
   std::ignore = scenario.world.Run(scenario.testbed.client.RefreshMap());
   const int taken_out = ward.taken_out;
   for (User* user : users) {
-    std::ignore = user->client->view().Offer(*scenario.testbed.client.view().map());
+    std::ignore = user->client->view().Offer(*scenario.testbed.client.view().map(), Version{});
     Scenario::Start(*user, ProbeOnce(*user->client, patient));
     scenario.world.RunFor(100ms);
   }

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/sabotage.h"
+#include "client/cluster/metadata.h"
 #include "client/cluster/retry.h"
 #include "wire/methods.h"
 #include "wire/probe_method.h"
@@ -90,6 +91,9 @@ Task<Status> Client::Connect() {
         if (seed != seed_) caller_.HangUp(seed, Channel::kControl);
       }
     }
+    if (status.ok()) co_await CheckLogIfNodeWasBehind();
+    if (status.ok() && view_->went_back())
+      co_return Status(Code::kOtherCluster, std::string(kClusterWentBack));
     if (status.code() != Code::kUnavailable) co_return status;
     if (retry.expired()) {
       co_return Error(Code::kUnavailable,
@@ -97,6 +101,12 @@ Task<Status> Client::Connect() {
                       status.message());
     }
   }
+}
+
+// The node mostly just lags. A listing passes a barrier, and so lets the view tell.
+Task<> Client::CheckLogIfNodeWasBehind() {
+  if (std::exchange(node_was_behind_, false))
+    std::ignore = co_await Within(Now() + kRefreshLimit, List(*this, "", std::nullopt, 0));
 }
 
 void Client::LeaveSeed() {
@@ -118,6 +128,11 @@ void Client::StartRefresh() {
   if (!refresh_) Spawn(RunRefresh(refresh_.emplace()));
 }
 
+void Client::DoubtMap() {
+  doubts_map_ = true;
+  StartRefresh();
+}
+
 void Client::NoteMapVersion(std::uint64_t version) {
   if (!refresh_ && version > view_->map()->version()) StartRefresh();
 }
@@ -137,11 +152,12 @@ Task<> Client::AwaitNews() {
   co_await news_.Wait(Now() + kNewsPeriod);
 }
 
-Task<> Client::AwaitNewerMap(std::uint64_t version) {
-  while (view_->map()->version() <= version) co_await AwaitNews();
+Task<> Client::AwaitOtherMap(std::shared_ptr<const ClusterMap> known) {
+  while (view_->map() == known) co_await AwaitNews();
 }
 
 void Client::NotePosition(Version position) {
+  view_->NotePosition(position);
   if (position < position_) return;
   position_ = position;
   position_stale_at_ = Now() + kPositionLife;
@@ -212,14 +228,17 @@ Task<Status> Client::AskForMap(std::string address, std::uint64_t known_version,
   request.set_known_version(known_version);
   request.set_wait_ms(hold / 1ms);
   const Channel channel = caller_.StandingWith(address).open.value_or(Channel::kControl);
+  const Version seen = view_->catalog_position();
   UPWELL_CO_LET(
       reply, co_await caller_.Call<MapMethod>(address, request, deadline, {}, nullptr, 0, channel));
+  const Version position{reply.message.position()};
   if (reply.message.has_map()) {
+    node_was_behind_ = position < seen;
     UPWELL_CO_LET(map, ClusterMap::Decode(std::move(*reply.message.mutable_map())));
-    UPWELL_CO_TRY(view_->Offer(std::move(map)));
+    UPWELL_CO_TRY(view_->Offer(std::move(map), position));
     news_.NotifyAll();
   }
-  NotePosition(Version{reply.message.position()});
+  NotePosition(position);
   co_return Status();
 }
 
@@ -288,9 +307,11 @@ Task<> Client::RunRefresh(Future<Status> outcome) {
   // Even when this is in the past, it lets the operation that wanted the map go first.
   co_await SleepUntil(std::max(next_refresh_, Now()));
   next_refresh_ = Now() + kRefreshSpacing;
-  outcome.Set(co_await AskInTurn(MapSources(rounds_++), view_->map()->version(), kRefreshPatience,
-                                 Now() + kRefreshLimit, nullptr));
+  const bool doubts = std::exchange(doubts_map_, false);
+  outcome.Set(co_await AskInTurn(MapSources(rounds_++), doubts ? 0 : view_->map()->version(),
+                                 kRefreshPatience, Now() + kRefreshLimit, nullptr));
   refresh_.reset();
+  if (doubts) co_await CheckLogIfNodeWasBehind();
 }
 
 // The two keep to different machines, so that no one failure delays the news.

@@ -43,8 +43,9 @@ class Client {
   Client(Runtime& runtime, std::shared_ptr<ClusterView> view, ClientOptions options = {});
 
   // Fetches a whole map from a seed. Fails within a few seconds if no seed's machine answers, but
-  // waits its turn at one that does. Fails with kOtherCluster if the view is another cluster's.
-  // Operations work without it, but take `timeout` to fail.
+  // waits its turn at one that does. Fails with kOtherCluster if the view is another cluster's, or
+  // has seen more of the log than there now is. Operations work without it, but take `timeout` to
+  // fail.
   Task<Status> Connect();
   // The seed also answers the first question, which saves a handshake. Call this after that, so
   // that the seeds do not keep a connection from every process.
@@ -72,6 +73,9 @@ class Client {
   Task<Status> RefreshMap();
   // The same, without waiting for it.
   void StartRefresh();
+  // The same, for when a node has denied what the map says. The map may be of a run that has been
+  // undone, and so seem the newer.
+  void DoubtMap();
   // Call with the version that came with an answer.
   void NoteMapVersion(std::uint64_t version);
   // For the next moments, has two nodes send each new map as soon as they have it. Gives whether
@@ -79,7 +83,7 @@ class Client {
   bool FollowMap();
   // Follows the map until that or a node's standing may have changed, or for a short while.
   Task<> AwaitNews();
-  Task<> AwaitNewerMap(std::uint64_t version);
+  Task<> AwaitOtherMap(std::shared_ptr<const ClusterMap> known);
 
   // Call with a log position that a node has just reported.
   void NotePosition(Version position);
@@ -111,6 +115,7 @@ class Client {
                          Duration hold = {});
   Task<Status> AskInTurn(std::vector<std::string> addresses, std::uint64_t known_version,
                          Duration patience, MonotonicTime deadline, std::string* answered);
+  Task<> CheckLogIfNodeWasBehind();
   std::vector<std::string> MapSources(std::size_t turn) const;
   Task<> RunRefresh(Future<Status> outcome);
   Task<> RunFollower(std::size_t place);
@@ -128,6 +133,8 @@ class Client {
   Semaphore staging_room_;
   std::optional<Future<Status>> refresh_;  // The round that is under way.
   std::uint64_t rounds_ = 0;
+  bool doubts_map_ = false;
+  bool node_was_behind_ = false;  // The last that sent a map, compared with what the view knows.
   bool connected_ = false;
   std::string seed_;  // Until it is left.
   MonotonicTime follow_until_ = MonotonicTime::min();

@@ -24,6 +24,8 @@ class ClusterMap {
     MemberId id{};
     NodeId node{};
     pb::Role role = pb::ROLE_LEFT;
+
+    bool operator==(const Member&) const = default;
   };
 
   // Empty, and older than any other.
@@ -53,6 +55,11 @@ class ClusterMap {
   std::span<const Member> WriteSet(ShardId shard) const;
   // See `LogState::LacksSecondMachine`.
   bool LacksSecondMachine(ShardId shard) const { return on_one_machine_.contains(shard); }
+
+  bool HasSameRoles(const ClusterMap& other) const {
+    return write_sets_ == other.write_sets_ &&
+           message_.committer_node() == other.message_.committer_node();
+  }
 
  private:
   pb::ClusterMap message_;  // Nodes sorted by id, and no shards.

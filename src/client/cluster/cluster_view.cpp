@@ -11,12 +11,15 @@ std::shared_ptr<const ClusterView::Routes> ClusterView::routes() const {
   return state_.With([](State& state) { return state.routes; });
 }
 
-Status ClusterView::Offer(ClusterMap map) {
+Status ClusterView::Offer(ClusterMap map, Version position) {
   auto offered = std::make_shared<const ClusterMap>(std::move(map));
   return state_.With([&](State& state) -> Status {
     const ClusterMap& known = *state.routes->map;
     UPWELL_TRY(CheckSameCluster(known.identity(), offered->identity()));
-    if (offered->version() > known.version()) {
+    const bool contradicts =
+        Raw(position) >= known.version() &&
+        (offered->version() < known.version() || !offered->HasSameRoles(known));
+    if (offered->version() > known.version() || contradicts) {
       state.routes = std::make_shared<Routes>(Routes{offered, state.routes->suspects});
     }
     return {};
@@ -32,9 +35,13 @@ Status ClusterView::NoteCatalog(Version position, Version position_when_asked) {
     went_back_ = true;
     return {Code::kUnavailable, std::string(kClusterWentBack)};
   }
+  NotePosition(position);
+  return {};
+}
+
+void ClusterView::NotePosition(Version position) {
   state_.With(
       [&](State& state) { state.catalog_position = std::max(state.catalog_position, position); });
-  return {};
 }
 
 void ClusterView::SetSuspect(NodeId node, bool suspect) {

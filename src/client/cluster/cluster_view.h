@@ -33,13 +33,17 @@ class ClusterView {
 
   std::shared_ptr<const Routes> routes() const;
   std::shared_ptr<const ClusterMap> map() const { return routes()->map; }
-  // Keeps the newer map. Fails if this one belongs to another cluster, or to an earlier time.
-  Status Offer(ClusterMap map);
+  // Keeps the newer map, unless the cluster has been put back to a copy: then that differs from
+  // this one, which held at `position`. Fails if it belongs to another cluster, or to an earlier
+  // era.
+  Status Offer(ClusterMap map, Version position);
   void SetSuspect(NodeId node, bool suspect);
 
-  // Of the newest answer about the present catalog. A later request never gets an older one, unless
-  // a backup has been restored. `NoteCatalog` then fails, since the known shapes may be wrong.
+  // The highest that any node has reported. A later request for the catalog never gets a lower one,
+  // unless the cluster has gone back. `NoteCatalog` then fails, since the known shapes may be
+  // wrong.
   Version catalog_position() const;
+  void NotePosition(Version position);
   Status NoteCatalog(Version position, Version position_when_asked);
   bool went_back() const { return went_back_; }  // Whether that has ever failed.
 

@@ -432,6 +432,7 @@ Task<Status> Round::Defer(Share& share, Status failure) {
     if (code == Code::kDropped || code == Code::kNotFound) reader_.array()->Doubt();
     co_return failure;
   }
+  if (code == Code::kWrongNode) client_.DoubtMap();
   // One broken connection says little: the node may have restarted long ago. The other member's
   // memory is cold, so it is worth one more try here, unless the node is dead.
   const bool forgiven = code == Code::kUnavailable && share.history.failures == 0;

@@ -18,7 +18,7 @@ Task<std::optional<T>> AwaitWhile(Client& client, const ClusterMap::Node& node, 
     Scope reporting;
     reporting.Spawn(ReportSilence(client, node, hold));
     for (auto map = client.view().map(); wanted(*map); map = client.view().map())
-      co_await client.AwaitNewerMap(map->version());
+      co_await client.AwaitOtherMap(map);
     co_return true;
   };
   co_return co_await Unless(std::move(call), retry, kMapPollPeriod, unwanted);

@@ -172,6 +172,11 @@ Task<Result<std::string>> Staging::Send(pb::StageRequest request, const ClusterM
       co_return response->receipt();
     }
     if (IsFinal(response.status())) co_return response.status();
+    if (response.code() == Code::kWrongNode) {
+      if (client_.view().went_back())
+        co_return Status(Code::kUnavailable, std::string(kClusterWentBack));
+      client_.DoubtMap();
+    }
     if (response.code() == Code::kTimedOut) retry_.NoteProgress();  // Room keeps coming free.
     if (response.code() == Code::kUnavailable) client_.ReportSilent(node);
     retry_.NoteObstacle(response.status());
@@ -207,11 +212,10 @@ Task<Result<pb::StageResponse>> Staging::SendOnce(pb::StageRequest& request,
 
 // A write that is quick never asks for the map.
 Task<> Staging::FollowMap() {
-  std::uint64_t version = client_.view().map()->version();
   if (!jobs_.empty()) co_await map_wanted_.Wait(Now() + kSilence);
-  for (;; version = client_.view().map()->version()) {
+  for (;;) {
     changed_.NotifyAll();
-    co_await client_.AwaitNewerMap(version);
+    co_await client_.AwaitOtherMap(client_.view().map());
   }
 }
 

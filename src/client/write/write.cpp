@@ -249,6 +249,7 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
         break;
       default:
         goes_direct_ = true;  // Its repeats must not wait behind the cells that it stages again.
+        if (response->map_version() <= client_.view().map()->version()) client_.DoubtMap();
         // The doubt stays: a copy of the request could arrive again, under another write set.
         if (staged) retry_.NoteObstacle({Code::kUnavailable, "its shards kept changing hands"});
         if (!message_.has_share() && message_.prepared().empty())

@@ -133,7 +133,7 @@ Task<> ScriptedCluster::Serve(int id) {
         catalog.Put(std::make_shared<ArrayEntry>(entry_));
         pb::DescribeResponse response;
         Encode(catalog, response.mutable_catalog());
-        response.set_position(Raw(entry_.shape_version));
+        response.set_position(1000 + Raw(entry_.shape_version));  // Past all that nodes report.
         co_return Answer<pb::DescribeResponse>{response};
       });
   server.Handle<ReadMethod>([&](const pb::ReadRequest& request, Bytes,
