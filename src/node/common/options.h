@@ -60,7 +60,7 @@ struct NodeOptions {
   std::int64_t scrub_rate_bytes_per_s = 2 * kMiB;  // From the archive, on each node.
 
   // How often the committer logs a horizon. A write window ends up to two of these early.
-  Duration horizon_period() const { return std::min(upkeep_period, write_window / 10); }
+  Duration horizon_period() const { return std::min(upkeep_period, write_window / 5); }
 
   Release release = ThisRelease();
   std::uint64_t ignore_hashes_through = 0;  // See `LogMachine::Options`.
