@@ -89,6 +89,7 @@ TEST_F(ThroughALayout, NoCellsOfTwoRunsAreJoined) {
 }
 
 TEST_F(ThroughALayout, TheCoverOfAnUndoneRunIsNotFollowed) {
+  entry_.layouts.back().covered.Add(0, 64);
   StartRun(1);
   ASSERT_THAT(*ReadCells({0, 64}), Each(1));
   StartRun(1);
