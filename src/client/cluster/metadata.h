@@ -1,6 +1,7 @@
 // Asks what arrays exist and what they are like. Answers include every acknowledged edit.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -21,6 +22,7 @@ struct Description {
   Version as_of{};
   std::string name = {};        // What was asked for, as it is called at that version.
   std::uint64_t reused_at = 0;  // As in `Listing`.
+  std::map<ArrayId, WriteInfo> writes = {};
 };
 Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request);
 
@@ -37,9 +39,6 @@ Task<Result<Listing>> List(Client& client, std::string name,
 
 // Asks for a new map first, if the one at hand shows a lower level.
 Task<Result<bool>> HasLevel(Client& client, Level level);
-
-// The groups that this client may write and in which a cycle has begun. See `kDueCyclesKey`.
-Task<Result<std::vector<std::string>>> ListDueCycles(Client& client);
 
 // Of one request to wait. Short enough that a reader soon leaves a node that has paused.
 inline constexpr Duration kLongestPoll = 1s;

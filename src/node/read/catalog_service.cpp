@@ -141,16 +141,15 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
   } else if (const std::string& called = request.only_snapshot(); !called.empty()) {
     if (const auto* found = job.catalog->snapshots.Get(called))
       EncodeWithoutCopy(called, {(*found)->version, (*found)->lasting}, listing.add_snapshots());
-  } else if (request.list_due_cycles()) {
-    for (const auto& [group, unused] : job.catalog->with_due_cycles()) {
-      if (rights.MayWrite(group)) listing.add_groups()->set_name(group);
-    }
   } else {
     if (request.has_levels()) job.levels = std::min<std::uint32_t>(request.levels(), kMaxNameBytes);
     job.of_snapshots = request.list_snapshots();
+    if (!job.snapshot && log_.state().level >= Level::kRelease05)
+      job.write_marks = log_.state().write_marks;
     const std::shared_ptr<const Catalog> catalog = job.catalog;
     ListingPage page = co_await List(std::move(job));
     listing = std::move(page.entries);
+    *answer.message.mutable_write_marks() = std::move(page.write_marks);
     if (page.next) {
       listed_.Keep(catalog, Now());
       answer.message.mutable_next_page()->set_catalog_digest(catalog->digest());
