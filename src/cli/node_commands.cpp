@@ -77,7 +77,7 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup set
     if (const auto http = ParseAddress(setup.settings.http); http.ok())
       counters["http_port_now"] = http->port;
   };
-  UPWELL_CO_LET(stores, OpenSharedStores(runtime, machine));
+  UPWELL_CO_LET(stores, OpenSharedStores(runtime, machine, /*archive_patience=*/0ns));
   std::unique_ptr<Site> site;
   if (!setup.settings.http.empty()) {
     UPWELL_CO_LET(started, Blame("http", Site::Start(setup)));

@@ -6,7 +6,6 @@
 #include "config/config_file.h"
 #include "host/address.h"
 #include "host/services/etcd_log_store.h"
-#include "host/services/open_archive.h"
 #include "host/services/source_places.h"
 #include "os/machine.h"
 
@@ -101,11 +100,12 @@ Result<NodeSetup> ReadNodeSetup(const Arguments& arguments) {
   return NodeSetup{std::move(settings), std::move(credentials)};
 }
 
-Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& setup) {
+Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& setup,
+                                      Duration archive_patience) {
   const Settings& settings = setup.settings;
   UPWELL_LET(archive, Blame("archive", OpenArchive(runtime, settings.archive,
                                                    settings.archive_rate_bytes_per_s,
-                                                   settings.archive_latency)));
+                                                   settings.archive_latency, archive_patience)));
   UPWELL_LET(sources,
              Blame("sources", OpenSources(runtime, settings.sources, PrivatePlaces(settings))));
   const auto open_log = [&](std::vector<std::string> endpoints,

@@ -6,6 +6,7 @@
 #include "config/settings.h"
 #include "host/credentials.h"
 #include "host/host_runtime.h"
+#include "host/services/open_archive.h"
 #include "runtime/archive.h"
 #include "runtime/log_store.h"
 #include "runtime/source_store.h"
@@ -33,6 +34,7 @@ struct SharedStores {
   std::unique_ptr<LogStore> log;
   std::vector<LogMember> log_members;
 };
-Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& setup);
+Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& setup,
+                                      Duration archive_patience = kPatienceOfCommands);
 
 }  // namespace upwell

@@ -51,7 +51,8 @@ class Archive {
 
   // The object is the parts joined. It appears whole or not at all, and is durable on return.
   virtual Task<Status> Put(std::string name, std::vector<Bytes> parts) = 0;
-  // Gives fewer bytes only where the object ends.
+  // Gives fewer bytes only where the object ends. kIoError means that the store could not read
+  // this very object, so a refusal or an unknown answer is kUnavailable.
   virtual Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) = 0;
   // Whether reads of the object are known to hang, while others do not.
   virtual bool Hangs(const std::string& /*name*/) const { return false; }

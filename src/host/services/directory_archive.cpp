@@ -70,17 +70,24 @@ Status PutFile(const fs::path& draft, const fs::path& path, std::span<const Byte
   return {};
 }
 
-Result<Bytes> GetFile(const fs::path& path, std::int64_t offset, std::int64_t size) {
+Result<Bytes> ReadObjectFile(const fs::path& path, std::int64_t offset, std::int64_t size) {
   const Result<Fd> opened = OpenDirect(path, O_RDONLY);
-  // What this process lacks is no fault of the object.
-  if (!opened.ok() && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
-    return Status(Code::kUnavailable, opened.status().message());
   UPWELL_TRY(opened);
   const Fd& file = *opened;
   struct stat info{};
   if (fstat(file.get(), &info) != 0) return FileError("inspect", path);
   if (offset >= info.st_size) return Bytes();
   return ReadDirect(file, offset, std::min(size, info.st_size - offset), path);
+}
+
+// From a read, kIoError counts as damage. Other errors than these say nothing about the object:
+// this process lacks something, its rights or its ticket have ended, or a server is slow.
+Result<Bytes> GetFile(const fs::path& path, std::int64_t offset, std::int64_t size) {
+  constexpr std::array kErrorsOfDamage = {EIO, EBADMSG, EUCLEAN, EILSEQ, ENODATA, EISDIR};
+  Result<Bytes> bytes = ReadObjectFile(path, offset, size);
+  if (bytes.code() != Code::kIoError || std::ranges::count(kErrorsOfDamage, errno) > 0)
+    return bytes;
+  return Status(Code::kUnavailable, bytes.status().message());
 }
 
 // From `root` down to the folder that holds `name`.

@@ -8,13 +8,14 @@
 namespace upwell {
 
 Result<std::unique_ptr<Archive>> OpenArchive(HostRuntime& runtime, const std::string& location,
-                                             std::int64_t rate_bytes_per_s, Duration latency) {
+                                             std::int64_t rate_bytes_per_s, Duration latency,
+                                             Duration patience) {
   constexpr std::string_view kS3 = "s3://";
   const bool s3 = location.starts_with(kS3);
   if (location.empty() || (!s3 && location.find("://") != std::string::npos)) {
     return Error(Code::kInvalidArgument, "the archive must be a directory or s3://BUCKET/PREFIX");
   }
-  auto archive = s3 ? OpenS3Archive(runtime, location.substr(kS3.size()))
+  auto archive = s3 ? OpenS3Archive(runtime, location.substr(kS3.size()), patience)
                     : OpenDirectoryArchive(runtime, location);
   if (!archive.ok() || (rate_bytes_per_s == 0 && latency == 0ns)) return archive;
   std::error_code ignored;

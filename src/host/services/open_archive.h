@@ -10,13 +10,18 @@
 
 namespace upwell {
 
+// For how long a request to S3 outlasts throttling and other passing faults. A command would end
+// with it, whereas a node has none: it tells the failure, and tries again by itself.
+inline constexpr Duration kPatienceOfCommands = 30s;
+
 // `location` is "s3://bucket/prefix", or a directory, which the first `Put` creates.
 //
-// The other two make a fast archive act as a slow one, unless they are zero. `latency` comes before
+// The next two make a fast archive act as a slow one, unless they are zero. `latency` comes before
 // each request. The rate is one cap on reads and writes together, shared by all of this user's
 // processes on this machine that name the same location.
 Result<std::unique_ptr<Archive>> OpenArchive(HostRuntime& runtime, const std::string& location,
                                              std::int64_t rate_bytes_per_s = 0,
-                                             Duration latency = 0ns);
+                                             Duration latency = 0ns,
+                                             Duration patience = kPatienceOfCommands);
 
 }  // namespace upwell

@@ -55,6 +55,14 @@ Status AsArchiveFailure(const Status& status) {
                                                   : status;
 }
 
+// From a read, kIoError would count as damage. But S3 has no bad sectors: throttling, a key that
+// has expired or an answer that we do not know says nothing about the object.
+Status AsReadFailure(const Status& status) {
+  const bool is_about_object =
+      status.code() == Code::kNotFound || status.message().ends_with(kInColdStorage);
+  return status.ok() || is_about_object ? status : Status(Code::kUnavailable, status.message());
+}
+
 // An object that will expire does not count as stored, since it may be the only copy by then.
 Status CheckKept(const Result<AwsResponse>& receipt) {
   if (!receipt.ok() || receipt->expiration.empty()) return receipt.status();
@@ -100,8 +108,10 @@ class S3Archive final : public Archive {
 
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override {
     const std::int64_t last = offset + std::clamp<std::int64_t>(size, 1, INT64_MAX - offset) - 1;
-    UPWELL_CO_LET(response, co_await Send({.key = prefix_ + name,
-                                           .range = fmt::format("{}-{}", offset, last)}));
+    const auto answer =
+        co_await Send({.key = prefix_ + name, .range = fmt::format("{}-{}", offset, last)});
+    UPWELL_CO_TRY(AsReadFailure(answer.status()));
+    const AwsResponse& response = *answer;
     if (response.status == kHttpRangePastEnd) co_return Bytes();
     // A server may ignore the range, and send the whole object.
     const std::int64_t received = std::ssize(response.body);
@@ -165,11 +175,12 @@ class S3Archive final : public Archive {
 
 }  // namespace
 
-Result<std::unique_ptr<Archive>> OpenS3Archive(HostRuntime& runtime, std::string_view path) {
+Result<std::unique_ptr<Archive>> OpenS3Archive(HostRuntime& runtime, std::string_view path,
+                                               Duration patience) {
   const std::string bucket(path.substr(0, path.find('/')));
   std::string prefix(path.substr(std::min(path.size(), bucket.size() + 1)));
   if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
-  UPWELL_LET(opened, OpenNamedBucket(runtime, bucket));
+  UPWELL_LET(opened, OpenNamedBucket(runtime, bucket, patience));
   return {std::make_unique<S3Archive>(runtime, std::move(opened), std::move(prefix))};
 }
 

@@ -10,6 +10,7 @@
 namespace upwell {
 
 // Takes "bucket" or "bucket/prefix". Checks that there are keys, but sends nothing yet.
-Result<std::unique_ptr<Archive>> OpenS3Archive(HostRuntime& runtime, std::string_view path);
+Result<std::unique_ptr<Archive>> OpenS3Archive(HostRuntime& runtime, std::string_view path,
+                                               Duration patience);
 
 }  // namespace upwell

@@ -1,7 +1,10 @@
 #include "host/services/s3_bucket.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
+#include <openssl/evp.h>
+#include <openssl/md5.h>
 #include <openssl/sha.h>
 
 #include <algorithm>
@@ -38,6 +41,19 @@ AwsRequest WithBody(const std::vector<Bytes>& parts) {
   return {.body = body, .body_sha256 = fmt::format("{:02x}", fmt::join(digest, ""))};
 }
 
+// A bucket with Object Lock takes no upload without a checksum, and this is the one that every
+// server knows. It guards no secret, so it is allowed where OpenSSL keeps to FIPS.
+AwsRequest WithUpload(const std::vector<Bytes>& parts) {
+  AwsRequest request = WithBody(parts);
+  std::array<unsigned char, MD5_DIGEST_LENGTH> digest{};
+  if (EVP_Q_digest(nullptr, "MD5", "-fips", request.body.data(), request.body.size(), digest.data(),
+                   nullptr) == 1) {
+    request.headers.emplace_back("Content-MD5",
+                                 absl::Base64Escape(std::string(digest.begin(), digest.end())));
+  }
+  return request;
+}
+
 std::string EscapeKey(const std::string& key) {
   return absl::StrReplaceAll(UrlEscape(key), {{"%2F", "/"}});
 }
@@ -61,20 +77,22 @@ std::string S3Url(const AwsSettings& settings, const std::string& bucket,
   return url;
 }
 
-Result<std::unique_ptr<S3Bucket>> S3Bucket::Open(HostRuntime& runtime, std::string name) {
+Result<std::unique_ptr<S3Bucket>> S3Bucket::Open(HostRuntime& runtime, std::string name,
+                                                 Duration patience) {
   UPWELL_LET(settings, ReadAwsSettings());
   UPWELL_TRY(ChooseKeySource(settings));
   UPWELL_LET(client, AwsClient::Open(runtime, settings, settings.s3_url));
   return std::make_unique<S3Bucket>(runtime, std::move(settings), std::move(name),
-                                    std::move(client));
+                                    std::move(client), patience);
 }
 
 S3Bucket::S3Bucket(HostRuntime& runtime, AwsSettings settings, std::string name,
-                   std::unique_ptr<AwsClient> client)
+                   std::unique_ptr<AwsClient> client, Duration patience)
     : runtime_(runtime),
       settings_(std::move(settings)),
       name_(std::move(name)),
       client_(std::move(client)),
+      patience_(patience),
       keys_(runtime),
       upload_bytes_(kMaxUploadBytes),
       small_changes_(kChangesAtOnce) {}
@@ -90,9 +108,10 @@ Task<Result<AwsResponse>> S3Bucket::Send(S3Request request) {
   }
   AwsRequest http;
   if (request.body.empty()) {
-    http = WithBody({});
+    http = request.method == std::string_view("PUT") && request.copy_of.empty() ? WithUpload({})
+                                                                                : WithBody({});
   } else {
-    http = co_await runtime_.Offload([parts = request.body] { return WithBody(parts); });
+    http = co_await runtime_.Offload([parts = request.body] { return WithUpload(parts); });
   }
   http.method = request.method;
   if (!request.range.empty()) http.headers.emplace_back("Range", "bytes=" + request.range);

@@ -25,11 +25,14 @@ std::string S3Url(const AwsSettings& settings, const std::string& bucket, const 
 class S3Bucket {
  public:
   // Checks that there is a source of keys, but sends nothing yet.
-  static Result<std::unique_ptr<S3Bucket>> Open(HostRuntime& runtime, std::string name);
+  static Result<std::unique_ptr<S3Bucket>> Open(HostRuntime& runtime, std::string name,
+                                                Duration patience = 0ns);
   S3Bucket(HostRuntime& runtime, AwsSettings settings, std::string name,
-           std::unique_ptr<AwsClient> client);
+           std::unique_ptr<AwsClient> client, Duration patience);
 
   const std::string& name() const { return name_; }
+  // For how long a request that meets passing faults is tried again, beyond a few quick tries.
+  Duration patience() const { return patience_; }
   // Empty for AWS, where a bucket's name is enough to know it by.
   std::string endpoint() const { return settings_.s3_is_aws ? "" : settings_.s3_url; }
 
@@ -42,6 +45,7 @@ class S3Bucket {
   AwsSettings settings_;
   const std::string name_;
   const std::unique_ptr<AwsClient> client_;
+  const Duration patience_;
   AwsKeys keys_;
   Semaphore upload_bytes_;
   Semaphore small_changes_;

@@ -1,5 +1,7 @@
 #include "host/services/s3_requests.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <array>
 #include <cctype>
@@ -10,13 +12,19 @@
 namespace upwell {
 namespace {
 
+constexpr long kHttpPartial = 206;
 // For answers that ask for another try. The client has its own, for when there is no answer.
 constexpr int kMaxTries = 6;
 constexpr Duration kFirstRetryDelay = 50ms;
+constexpr Duration kLongestRetryDelay = 2s;
 
-// These come with a status that otherwise blames the request. The last two mean damage on the way.
-constexpr std::array<std::string_view, 4> kPassingErrors = {
-    "RequestTimeout", "OperationAborted", "IncompleteBody", "XAmzContentSHA256Mismatch"};
+// These come with a status that otherwise blames the request. The last three mean damage on the
+// way.
+constexpr auto kPassingErrors = std::to_array<std::string_view>(
+    {"BandwidthLimitExceeded", "OperationAborted", "RequestLimitExceeded", "RequestThrottled",
+     "RequestThrottledException", "RequestTimeout", "SlowDown", "ThrottledException", "Throttling",
+     "ThrottlingException", "TooManyRequests", "TooManyRequestsException", "BadDigest",
+     "IncompleteBody", "XAmzContentSHA256Mismatch"});
 
 pugi::xml_document Xml(const Bytes& text) {
   pugi::xml_document document;
@@ -24,16 +32,28 @@ pugi::xml_document Xml(const Bytes& text) {
   return document;
 }
 
+// Anything else would be taken for an object that is damaged or cut: a gateway's own page, which
+// comes with a plain 200, or a part that ends before both the range and the object do.
+bool HasTheObject(const S3Request& request, const AwsResponse& response) {
+  if (response.status == kHttpOk) return !response.etag.empty();
+  if (response.status == kHttpRangePastEnd) return FieldOf(response, "Code") == "InvalidRange";
+  const std::int64_t size = std::ssize(response.body);
+  const std::string& sent = response.content_range;  // "bytes FIRST-LAST/SIZE"
+  if (response.status != kHttpPartial || size == 0) return false;
+  if (sent.starts_with("bytes " + request.range + "/")) return true;
+  std::int64_t whole = 0;
+  if (!absl::SimpleAtoi(sent.substr(sent.find('/') + 1), &whole)) return false;
+  const std::string tail = fmt::format("{}-", whole - size);
+  return sent == fmt::format("bytes {}{}/{}", tail, whole - 1, whole) &&
+         (request.range.starts_with('-') || request.range.starts_with(tail));
+}
+
 Status Judge(const S3Request& request, const AwsResponse& response) {
   const long status = response.status;
   const bool succeeded = status / 100 == 2;
   const std::string_view method = request.method;
-  if (method == "GET" && status == kHttpRangePastEnd && !request.range.empty()) return {};
-  // A gateway's own page comes with a plain 200, and would be taken for a damaged object.
-  if (method == "GET" && succeeded &&
-      (status != kHttpOk || request.range.empty() || !response.etag.empty())) {
+  if (method == "GET" && (request.range.empty() ? succeeded : HasTheObject(request, response)))
     return {};
-  }
   // A change may report its failure in the body of a success. And journals are freed on the word
   // of a PUT, so it takes S3's receipt, not just a 200 from whatever answered.
   const pugi::xml_document document = Xml(response.body);
@@ -41,7 +61,7 @@ Status Judge(const S3Request& request, const AwsResponse& response) {
   const bool receipt =
       method == "DELETE" || (method == "PUT" && !response.etag.empty()) ||
       document.first_child().child(request.query.contains("uploads") ? "UploadId" : "ETag");
-  if (succeeded && !error && receipt) return {};
+  if (succeeded && !error && receipt && method != "GET") return {};
   if (succeeded && !error) {
     return Error(Code::kUnavailable, "HTTP {} without S3's receipt; check the endpoint", status);
   }
@@ -58,8 +78,7 @@ Status Judge(const S3Request& request, const AwsResponse& response) {
   } else if (status == 507 || name == "QuotaExceeded") {
     code = Code::kNoSpace;
   } else if (name == "InvalidObjectState") {
-    return Error(Code::kPermissionDenied,
-                 "the object is in Glacier or another cold class; restore it there first");
+    return {Code::kPermissionDenied, std::string(kInColdStorage)};
   } else if (name == "AccessDenied") {
     code = Code::kPermissionDenied;
   } else if (succeeded || status >= 500 || status == 429 || status == 408 ||
@@ -85,9 +104,11 @@ Task<bool> ListingLacks(HostRuntime& runtime, S3Bucket& bucket, std::string key)
 
 }  // namespace
 
-Result<std::unique_ptr<S3Bucket>> OpenNamedBucket(HostRuntime& runtime, const std::string& name) {
+Result<std::unique_ptr<S3Bucket>> OpenNamedBucket(HostRuntime& runtime, const std::string& name,
+                                                  Duration patience) {
   auto fits = [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '-' || c == '_'; };
-  if (!name.empty() && std::ranges::all_of(name, fits)) return S3Bucket::Open(runtime, name);
+  if (!name.empty() && std::ranges::all_of(name, fits))
+    return S3Bucket::Open(runtime, name, patience);
   // The text is not repeated, since someone may have put a key in it.
   return Error(Code::kInvalidArgument,
                "the bucket is not valid; write s3://BUCKET/PREFIX, and give keys and the endpoint "
@@ -97,14 +118,17 @@ Result<std::unique_ptr<S3Bucket>> OpenNamedBucket(HostRuntime& runtime, const st
 // NOLINTNEXTLINE(misc-no-recursion)
 Task<Result<AwsResponse>> AskS3(HostRuntime& runtime, S3Bucket& bucket, S3Request request) {
   Duration delay = kFirstRetryDelay;
-  for (int tries = 1;; ++tries, delay *= 2) {
+  std::optional<MonotonicTime> deadline;
+  for (int tries = 1;; ++tries, delay = std::min(delay * 2, kLongestRetryDelay)) {
     auto response = co_await bucket.Send(request);
     const Status status = response.ok() ? Judge(request, *response) : response.status();
     if (status.ok()) {
       response->tries += tries - 1;
       co_return response;
     }
-    if (!response.ok() || status.code() != Code::kUnavailable || tries == kMaxTries) {
+    if (!deadline) deadline = Now() + bucket.patience();
+    const bool has_tries = Now() < *deadline || (response.ok() && tries < kMaxTries);
+    if (status.code() != Code::kUnavailable || !has_tries) {
       Code code = status.code();
       if (code == Code::kPermissionDenied && !request.range.empty() &&
           co_await ListingLacks(runtime, bucket, request.key)) {

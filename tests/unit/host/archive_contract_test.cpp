@@ -123,6 +123,16 @@ TEST(DirectoryArchive, OpeningItMakesNothing) {
   EXPECT_FALSE(std::filesystem::exists(on.scratch / "archive"));
 }
 
+TEST(DirectoryArchive, OnlyAnErrorOfTheObjectItselfCountsAsDamage) {
+  const TestLoop loop;
+  const ScratchDirectory scratch;
+  const auto archive = Must(OpenArchive(*loop, scratch / "archive"));
+  Must(loop->Run(archive->Put("folder/a", {Bytes::Copy("cells")})));
+  std::filesystem::create_symlink("loop", scratch / "archive/loop");
+  EXPECT_EQ(loop->Run(archive->Get("loop/a", 0, 1)).code(), Code::kUnavailable);
+  EXPECT_EQ(loop->Run(archive->Get("folder", 0, 1)).code(), Code::kIoError);
+}
+
 TEST(DirectoryArchive, OneThatHasVanishedIsNotMadeAgain) {
   InDirectory on;
   std::filesystem::create_directory(on.scratch / "archive");

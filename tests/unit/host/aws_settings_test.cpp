@@ -37,7 +37,7 @@ class AwsSettingsTest : public ScriptedS3 {
   }
   void Config(const std::string& text) { Write("AWS_CONFIG_FILE", text); }
   void Keys(const std::string& text) { Write("AWS_SHARED_CREDENTIALS_FILE", text); }
-  void Reopen() { archive = Must(OpenArchive(*loop, "s3://bucket")); }
+  void Reopen() { archive = Must(OpenArchive(*loop, "s3://bucket", 0, 0ns, /*patience=*/0ns)); }
   Status Read() { return loop->Run(archive->Get("a", 0, 1)).status(); }
   std::string Refusal() { return OpenArchive(*loop, "s3://bucket").status().message(); }
 

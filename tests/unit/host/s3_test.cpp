@@ -19,7 +19,8 @@ TEST_F(ScriptedS3, RetriesPassingFaultsAndCutsAWholeObject) {
 }
 
 TEST_F(ScriptedS3, AGatewaysPageIsNotTakenForTheObject) {
-  scope.Spawn(Serve({{200, "<html>Down for maintenance</html>", ""}, {206, "cel", ""}}));
+  scope.Spawn(Serve({{200, "<html>Down for maintenance</html>", ""},
+                     {206, "cel", "Content-Range: bytes 0-2/9\r\n"}}));
   EXPECT_EQ(Must(loop->Run(archive->Get("a", 0, 3))).text(), "cel");
 }
 
@@ -36,9 +37,56 @@ TEST_F(ScriptedS3, AnObjectThatARuleWillDeleteIsNotStored) {
 TEST_F(ScriptedS3, OnlyAMissingKeyIsNotFound) {
   scope.Spawn(
       Serve({{404, S3Error("NoSuchBucket")}, {404, "a proxy"}, {404, S3Error("NoSuchKey")}}));
-  for (const Code code : {Code::kIoError, Code::kIoError, Code::kNotFound}) {
+  for (const Code code : {Code::kUnavailable, Code::kUnavailable, Code::kNotFound}) {
     EXPECT_EQ(loop->Run(archive->Get("a", 0, 1)).code(), code);
   }
+}
+
+TEST_F(ScriptedS3, ARefusedReadIsNoDamage) {
+  const std::vector<Scripted> refusals = {{400, S3Error("ExpiredToken")},
+                                          {403, ""},
+                                          {400, S3Error("NobodyKnowsThis")},
+                                          {416, "a proxy"},
+                                          {302, ""},
+                                          {507, ""}};
+  for (const Scripted& refusal : refusals) {
+    Scope serving;
+    serving.Spawn(Serve(std::vector(8, refusal)));
+    EXPECT_EQ(loop->Run(archive->Get("a", 0, 1)).code(), Code::kUnavailable) << refusal.status;
+  }
+}
+
+TEST_F(ScriptedS3, OnlyTheRangeOrItsPartBeforeTheEndIsTakenForTheObject) {
+  scope.Spawn(Serve({{400, S3Error("ThrottlingException")},
+                     {204, ""},
+                     {206, "bc", "Content-Range: bytes 1-2/4\r\n"},
+                     {206, "cd", "Content-Range: bytes 2-3/4\r\n"},
+                     {206, "bcd", "Content-Range: bytes 1-3/4\r\n"}}));
+  EXPECT_EQ(Must(loop->Run(archive->Get("a", 1, 9))).text(), "bcd");
+}
+
+TEST_F(ScriptedS3, ACommandOutlastsMoreThrottlingThanANode) {
+  std::vector<Scripted> script(12, {503, S3Error("SlowDown")});
+  script.insert(script.end(), {{400, S3Error("ThrottlingException")}, {200, ""}});
+  scope.Spawn(Serve(script));
+  EXPECT_EQ(loop->Run(archive->Put("a", {})).code(), Code::kUnavailable);
+  Must(loop->Run(Must(OpenArchive(*loop, "s3://bucket"))->Put("a", {})));
+}
+
+TEST_F(ScriptedS3, EveryUploadHasTheChecksumThatObjectLockDemands) {
+  scope.Spawn(Serve({{200, ""},
+                     {200, ""},
+                     {200, "<Begun><UploadId>u</UploadId></Begun>"},
+                     {200, ""},
+                     {200, ""},
+                     {200, "<Done><ETag>e</ETag></Done>"}}));
+  Must(loop->Run(archive->Put("a", {Bytes::Copy("a"), Bytes::Copy("bc")})));
+  Must(loop->Run(archive->Put("a", {})));
+  Must(loop->Run(archive->Put("a", {Pattern(17 * kMiB, 1)})));
+  EXPECT_THAT(heard.at(0), HasSubstr("Content-MD5: kAFQmDzST7DWlj99KOF/cg==\r\n"));
+  EXPECT_THAT(heard.at(1), HasSubstr("Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg==\r\n"));
+  for (const int part : {3, 4})
+    EXPECT_THAT(heard.at(part).substr(0, kKiB), HasSubstr("Content-MD5"));
 }
 
 TEST_F(ScriptedS3, ARefusalNamesItsCauseButNoSecret) {
@@ -65,8 +113,8 @@ TEST_F(ScriptedS3, ADeniedKeyIsMissingOnlyIfAListingLacksIt) {
   scope.Spawn(Serve({denied, denied, denied, listing("<Contents><Key>a</Key></Contents>"), denied,
                      listing("<IsTruncated>true</IsTruncated>"), denied, listing(""), denied,
                      listing("<Contents><Key>a.copy</Key></Contents>")}));
-  for (const Code code :
-       {Code::kIoError, Code::kIoError, Code::kIoError, Code::kNotFound, Code::kNotFound}) {
+  for (const Code code : {Code::kUnavailable, Code::kUnavailable, Code::kUnavailable,
+                          Code::kNotFound, Code::kNotFound}) {
     EXPECT_EQ(loop->Run(archive->Get("a", 0, 1)).code(), code);
   }
 }
@@ -103,7 +151,7 @@ TEST_F(ScriptedS3, ABucketInAnotherRegionIsFollowedThere) {
                      {301, S3Error("PermanentRedirect"), "x-amz-bucket-region: no.where/\r\n"}}));
   EXPECT_EQ(Must(loop->Run(archive->Get("a", 0, 3))).text(), "one");
   EXPECT_EQ(Must(loop->Run(archive->Get("a", 0, 3))).text(), "two");
-  EXPECT_EQ(loop->Run(archive->Get("a", 0, 3)).code(), Code::kIoError);
+  EXPECT_EQ(loop->Run(archive->Get("a", 0, 3)).code(), Code::kUnavailable);
   const auto there = HasSubstr("/us-west-2/s3/");
   EXPECT_THAT(heard, ElementsAre(Not(there), there, there, there));
 }

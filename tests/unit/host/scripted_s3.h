@@ -24,7 +24,7 @@ class ScriptedS3 : public testing::Test {
  protected:
   ScriptedS3() {
     UseS3Endpoint(port.address());
-    archive = Must(OpenArchive(*loop, "s3://bucket"));
+    archive = Must(OpenArchive(*loop, "s3://bucket", 0, 0ns, /*patience=*/0ns));
   }
 
   // Answers one request on each connection. Status zero hangs up instead.
