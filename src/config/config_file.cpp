@@ -1,9 +1,12 @@
 #include "config/config_file.h"
 
 #include <absl/strings/match.h>
+#include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
 #include <fstream>
+#include <map>
+#include <regex>
 #include <sstream>
 
 #include "base/status.h"
@@ -35,6 +38,11 @@ Status Add(const std::string& key, const toml::node& value, Arguments& settings)
       (value.as_array()->empty() || value.is_homogeneous(toml::node_type::string))) {
     std::vector<std::string> members;
     for (const toml::node& member : *value.as_array()) members.push_back(*TextOf(member));
+    for (const std::string& member : members) {
+      if (member.find(',') != std::string::npos)
+        return Error(Code::kInvalidArgument, "{}: {:?} holds a comma, which would part it", key,
+                     member);
+    }
     text = fmt::to_string(fmt::join(members, ","));
   }
   if (!text && FindSetting(key) != nullptr) {
@@ -76,6 +84,26 @@ Result<toml::table> Parse(const std::filesystem::path& path) {
   }
 }
 
+// A pattern, a list or an address would match no machine.
+Status CheckHostName(const std::string& name) {
+  static const std::regex kName(R"((?![\d.]*\.\d+$)\w[\w.-]*)");
+  if (std::regex_match(name, kName)) return {};
+  return Error(Code::kInvalidArgument,
+               "hosts: {:?} is not one machine's name, as `hostname` prints it", name);
+}
+
+// Whether `name` is `other`, with or without more of a domain.
+bool Extends(const std::string& name, const std::string& other) {
+  return absl::StartsWithIgnoreCase(name + ".", other + ".");
+}
+
+std::string Format(const Arguments& settings, toml::table table) {
+  for (const auto& [key, text] : settings) table.insert(key, text);
+  std::ostringstream file;
+  file << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
+  return file.str();
+}
+
 }  // namespace
 
 Result<Arguments> ReadConfigFile(const std::filesystem::path& path, const std::string& host) {
@@ -83,21 +111,41 @@ Result<Arguments> ReadConfigFile(const std::filesystem::path& path, const std::s
   UPWELL_LET(settings, ReadTable(file, "", true));
   const toml::table* hosts = file.get_as<toml::table>(kHosts);
   if (hosts == nullptr) return settings;
+  std::vector<std::string> names;
+  std::map<std::size_t, std::pair<std::string, Arguments>> entries;  // By the name's length.
   for (const auto& [key, table] : *hosts) {
-    const std::string name(key.str());
+    const std::string& name = names.emplace_back(key.str());
     UPWELL_LET(own, ReadTable(table, name, false));
-    if (!absl::StartsWithIgnoreCase(host + ".", name + ".")) continue;
-    for (const auto& [setting, text] : own) settings[setting] = text;
+    UPWELL_TRY(AtLine(key.source(), CheckHostName(name)));
+    if (!Extends(host, name) && !Extends(name, host)) continue;
+    for (const auto& [length, other] : entries) {
+      if (length != name.size() && std::max(length, name.size()) <= host.size()) continue;
+      return AtLine(key.source(), Error(Code::kInvalidArgument,
+                                        "hosts: both {:?} and {:?} may mean this machine, {}; keep "
+                                        "one, or give the machine its full name",
+                                        other.first, name, host));
+    }
+    entries[name.size()] = {name, std::move(own)};
+  }
+  for (const auto& [length, entry] : entries) {
+    for (const auto& [setting, text] : entry.second) settings[setting] = text;
+  }
+  if (entries.empty() && !names.empty() && !host.empty()) {
+    spdlog::warn(
+        "this machine is called {}, so it takes no settings from [hosts] in {}, which names {}",
+        host, path.string(), fmt::join(names, ", "));
   }
   return settings;
 }
 
-std::string FormatConfigFile(const Arguments& settings) {
-  toml::table table;
-  for (const auto& [key, text] : settings) table.insert(key, text);
-  std::ostringstream file;
-  file << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
-  return file.str();
+Result<std::string> ChangedConfigFile(const std::filesystem::path& path,
+                                      const Arguments& settings) {
+  UPWELL_LET(file, Parse(path));
+  toml::table kept;
+  if (file.contains(kHosts)) kept.insert(kHosts, file[kHosts]);
+  return Format(settings, std::move(kept));
 }
+
+std::string FormatConfigFile(const Arguments& settings) { return Format(settings, {}); }
 
 }  // namespace upwell

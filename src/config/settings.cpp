@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <regex>
 
 #include "base/status.h"
 #include "config/quantity.h"
@@ -25,20 +26,31 @@ Status Keep(const Result<T>& value, Field& field) {
   return value.status();
 }
 
+// A space that nobody sees would make it another name, or a relative path.
 Result<std::string> Text(const std::string& text) {
-  if (!text.empty() && std::ranges::none_of(text, absl::ascii_iscntrl)) return text;
-  return Error(Code::kInvalidArgument, "{:?} is empty or holds a control character", text);
+  if (text.empty() || std::ranges::any_of(text, absl::ascii_iscntrl))
+    return Error(Code::kInvalidArgument, "{:?} is empty or holds a control character", text);
+  if (text.starts_with(' ') || text.ends_with(' '))
+    return Error(Code::kInvalidArgument, "{:?} begins or ends with a space", text);
+  return text;
 }
 
 // Commas part them, and so does repeating the flag.
 std::vector<std::string> SplitPlaces(const std::string& text) {
-  return absl::StrSplit(text, absl::ByAnyChar(std::string(",\0", 2)), absl::SkipEmpty());
+  std::vector<std::string> places =
+      absl::StrSplit(text, absl::ByAnyChar(std::string(",\0", 2)), absl::SkipWhitespace());
+  for (std::string& place : places) absl::StripAsciiWhitespace(&place);
+  return places;
 }
 
 Result<std::vector<std::string>> Places(const std::string& text) {
   std::vector<std::string> places = SplitPlaces(text);
   for (const std::string& place : places) {
     UPWELL_TRY(Text(place));
+    static const std::regex kTwoPlaces(R"([ ;:](/[^/]|~/|s3://))");
+    if (std::regex_search(place, kTwoPlaces))
+      return Error(Code::kInvalidArgument, "{:?} looks like several; put commas between them",
+                   place);
     if (place.find("://") != std::string::npos && !place.starts_with("s3://"))
       return Error(Code::kInvalidArgument, "each must be a directory or s3://BUCKET/PREFIX");
   }
@@ -222,6 +234,7 @@ Result<Settings> ParseSettings(const Arguments& texts) {
 Status AnchorPaths(Arguments& texts, const std::string& base) {
   const auto anchor = [&base](std::string& path) -> Status {
     if (path.empty() || path.find("://") != std::string::npos) return {};
+    UPWELL_TRY(Text(path));
     UPWELL_LET(expanded, ExpandPath(path, base));
     path = (std::filesystem::path(base) / expanded / "").lexically_normal().parent_path();
     return {};

@@ -269,7 +269,9 @@ Status LocalCluster::SaveSettings(const Arguments& changes) {
   if (Nodes().AnyRunning()) {
     fmt::print(stderr, "Running nodes keep their old settings until they start again.\n");
   }
-  return ReplaceFile(ConfigPath(), FormatConfigFile(wanted));
+  if (!fs::exists(ConfigPath())) return ReplaceFile(ConfigPath(), FormatConfigFile(wanted));
+  UPWELL_LET(text, ChangedConfigFile(ConfigPath(), wanted));
+  return ReplaceFile(ConfigPath(), text);
 }
 
 Status LocalCluster::PlanNodes(int count) {

@@ -114,6 +114,9 @@ Task<Status> Membership::TryOpen() {
     spdlog::warn("`lease` counts only up to the {} s that the cluster was founded with",
                  Seconds(log_.state().lease()));
   }
+  if (const int shards = log_.state().found.shard_count();
+      options_.shards > 0 && options_.shards != shards)
+    spdlog::warn("`shards` has no effect, since the cluster was founded with {}", shards);
 
   // An archive that is away does not stop a node: nothing is written to it without its marker.
   // Under a log that has gone back, the archive's own check waits, so the log's comes first.
