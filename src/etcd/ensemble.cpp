@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <regex>
 #include <thread>
 
 #include "base/status.h"
@@ -45,6 +46,20 @@ Result<std::string> UnusedLoopbackAddress() {
     return SystemError(Code::kIoError, "find a free port");
   }
   return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+}
+
+std::vector<std::uint64_t> JsonNumbers(const std::string& output, std::string_view name) {
+  const std::regex pattern(fmt::format(R"("{}":(\d+))", name));
+  std::vector<std::uint64_t> numbers;
+  for (std::sregex_iterator found(output.begin(), output.end(), pattern), end; found != end;
+       ++found)
+    numbers.push_back(std::stoull((*found)[1]));
+  return numbers;
+}
+
+std::uint64_t JsonNumber(const std::string& output, std::string_view name) {
+  const std::vector<std::uint64_t> numbers = JsonNumbers(output, name);
+  return numbers.empty() ? 0 : numbers.front();
 }
 
 EtcdEnsemble::EtcdEnsemble(std::vector<Member> members, const std::filesystem::path& role_directory)

@@ -14,6 +14,11 @@ namespace upwell {
 // For a member that runs only briefly, and that no node is to find.
 Result<std::string> UnusedLoopbackAddress();
 
+// The numbers of that name in JSON that etcdctl printed, and the first of them. It leaves out
+// zeros.
+std::vector<std::uint64_t> JsonNumbers(const std::string& output, std::string_view name);
+std::uint64_t JsonNumber(const std::string& output, std::string_view name);
+
 // Members are counted from zero. Talks to them through etcdctl.
 class EtcdEnsemble {
  public:
@@ -36,6 +41,7 @@ class EtcdEnsemble {
   static std::string NameOf(int member);
   int size() const { return static_cast<int>(members_.size()); }
   const TlsFiles& tls() const { return tls_; }
+  const std::string& ClientAddress(int member) const { return members_[member].client; }
   const std::string& PeerAddress(int member) const { return members_[member].peer; }
   std::string PeerUrl(int member) const;
   std::string PeerListenAddress(int member) const;

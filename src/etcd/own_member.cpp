@@ -59,6 +59,7 @@ Status CertifyMembers(const Settings& settings) {
 OwnMember::OwnMember(const Settings& settings, int index)
     : index_(index),
       dir_(settings.etcd_dir),
+      prefix_(settings.etcd_prefix),
       ensemble_(MembersOf(settings), fs::path(settings.credentials).parent_path() / "etcd") {}
 
 Status OwnMember::Found() const {
@@ -79,20 +80,23 @@ Status OwnMember::TrustDisk() const {
 Result<std::vector<std::string>> OwnMember::AwaitCommand() {
   UPWELL_TRY(FindEtcd());
   if (fs::remove(dir_ / kFounding)) return ensemble_.Command(index_, dir_, /*founding=*/true);
+  Status sound;
   for (;;) {
     if (IsAhead(dir_)) UPWELL_TRY(AwaitStopOfOthers());
     std::vector<int> running;
     UPWELL_LET(step, Decide(running));
     if (step == NextStep::kGiveUp) {
+      UPWELL_TRY(CheckMachineIsFit(sound));
       return Error(Code::kDataLoss,
                    "no member of etcd has any data. If the cluster is new, or is to be recovered "
                    "from its archive, run this once with --found on each of their machines");
     }
     if (step == NextStep::kStart) {
-      const Status sound = TryDisk();
+      sound = TryDisk();
       if (sound.ok()) break;
       if (sound.code() != Code::kUnavailable || ensemble_.size() == 1) return sound;
-      spdlog::warn("{}", sound.message());
+      const Status fit = CheckMachineIsFit(sound);
+      spdlog::warn("{}", (fit.ok() ? sound : fit).message());
     }
     if (step != NextStep::kRejoin) {
       spdlog::warn("this member cannot go on from its data, and leaves the start to the others");
@@ -181,7 +185,7 @@ Status OwnMember::CatchUp(const std::vector<int>& others) {
                  "replace it, stop it first",
                  predecessor);
   }
-  return Rejoin(ensemble_, index_, others, dir_, dir_, watch);
+  return Rejoin(ensemble_, index_, others, dir_, dir_, prefix_, watch);
 }
 
 }  // namespace upwell

@@ -34,6 +34,7 @@ class OwnMember {
 
   int index_;
   std::filesystem::path dir_;
+  std::string prefix_;
   EtcdEnsemble ensemble_;
   bool stands_back_ = false;  // It counts as having no log until the others have a quorum.
 };

@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <regex>
 
@@ -17,6 +19,21 @@ namespace fs = std::filesystem;
 // Before raising it, compare that version's flags with ensemble.cpp, and its log with wal.cpp.
 constexpr int kNewestMinorVersion = 7;
 constexpr int kOldestMinorVersion = 4;
+
+constexpr auto kFaultsOfMachine = std::to_array<std::string_view>(
+    {"address already in use", "cannot assign requested address", "no space left on device",
+     "disk quota exceeded", "read-only file system", "permission denied", "too many open files",
+     "cannot allocate memory", "file already locked", "x509: ", "tls: "});
+constexpr auto kFaultsOfVersion = std::to_array<std::string_view>(
+    {"invalid downgrade", "cannot be downgraded", "incompatible with current running cluster"});
+
+Status TooOld() {
+  const EtcdPrograms& etcd = *FindEtcd();
+  return Error(Code::kIoError,
+               "{} is etcd 3.{}, which is older than the one that this cluster runs on; put that "
+               "one first on the PATH. Nothing is lost",
+               etcd.server.string(), etcd.minor_version);
+}
 
 Result<fs::path> Find(std::string_view name) {
   const char* path = std::getenv("PATH");
@@ -61,6 +78,26 @@ Result<EtcdPrograms> FindBoth() {
 const Result<EtcdPrograms>& FindEtcd() {
   static const Result<EtcdPrograms> found = FindBoth();
   return found;
+}
+
+Status CheckMachineIsFit(const Status& ended) {
+  // A panic logs its cause, and then repeats its message alone.
+  const std::string& said = ended.message();
+  const std::string last_words = said.substr(said.rfind('\n', said.rfind('\n') - 1) + 1);
+  const auto is_said = [&](std::string_view text) {
+    return last_words.find(text) != std::string::npos;
+  };
+  if (std::ranges::any_of(kFaultsOfVersion, is_said)) return TooOld();
+  if (std::ranges::none_of(kFaultsOfMachine, is_said)) return {};
+  return Error(Code::kIoError, "etcd cannot run here, through no fault of its data. {}",
+               ended.message());
+}
+
+Status CheckNotOlderThan(const std::string& status_json) {
+  UPWELL_LET(etcd, FindEtcd());
+  std::smatch minor;
+  if (!std::regex_search(status_json, minor, std::regex(R"("version":"3\.(\d{1,4})\.)"))) return {};
+  return etcd.minor_version < std::stoi(minor[1]) ? TooOld() : Status();
 }
 
 }  // namespace upwell

@@ -18,4 +18,10 @@ struct EtcdPrograms {
 // Upwell does not know. Looks only once in a process.
 const Result<EtcdPrograms>& FindEtcd();
 
+// Takes `Daemon::Ended` of an etcd. Fails if its last words blame the program or the machine, which
+// giving up its data would not mend.
+Status CheckMachineIsFit(const Status& ended);
+// Fails if this etcd is too old to join a member that gave this `endpoint status`.
+Status CheckNotOlderThan(const std::string& status_json);
+
 }  // namespace upwell

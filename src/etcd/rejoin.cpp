@@ -3,10 +3,10 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
-#include <regex>
-
 #include "base/status.h"
+#include "etcd/comparison.h"
 #include "etcd/member_directory.h"
+#include "etcd/programs.h"
 #include "etcd/wal.h"
 #include "os/process.h"
 
@@ -18,14 +18,6 @@ using Identity = EtcdEnsemble::Identity;
 using Words = EtcdEnsemble::Words;
 
 constexpr Duration kFirstStillTime = 5s;  // It doubles with each try.
-constexpr const char* kTimeToHash = "--command-timeout=20s";
-
-// In JSON that etcdctl printed among its warnings. It leaves out zeros.
-std::uint64_t Field(const std::string& output, std::string_view name) {
-  std::smatch number;
-  const std::regex pattern(fmt::format(R"("{}":(\d+))", name));
-  return std::regex_search(output, number, pattern) ? std::stoull(number[1]) : 0;
-}
 
 // Of a member's log and snapshots.
 fs::file_time_type LastChange(const fs::path& data_dir) {
@@ -42,11 +34,12 @@ fs::file_time_type LastChange(const fs::path& data_dir) {
 class Rejoining {
  public:
   Rejoining(EtcdEnsemble& ensemble, int member, std::vector<int> others, fs::path data_dir,
-            const fs::path& run_dir, EtcdEnsemble::Watch watch_others)
+            const fs::path& run_dir, std::string prefix, EtcdEnsemble::Watch watch_others)
       : ensemble_(ensemble),
         member_(member),
         others_(std::move(others)),
         dir_(std::move(data_dir)),
+        prefix_(std::move(prefix)),
         watch_others_(std::move(watch_others)),
         process_(run_dir, "catching-up") {}
 
@@ -63,12 +56,15 @@ class Rejoining {
       // A leader counts on what its followers once had, but a new one asks them.
       UPWELL_TRY(AwaitTermAfter(term));
       UPWELL_TRY(AwaitOthers());
+      Status status;
       for (int tries = 0; tries < kTriesWithOwnData; ++tries) {
-        Status status = CatchUp(kFirstStillTime * (1 << tries));
+        status = CatchUp(kFirstStillTime * (1 << tries));
         if (status.code() != Code::kDataLoss) return status;
         spdlog::warn("{}", status.message());
       }
+      UPWELL_TRY(CheckMachineIsFit(status));
     }
+    UPWELL_TRY(CheckCanJoinAnew());
     UPWELL_TRY(TakeNewIdentity());
     const Status status = CatchUp(Duration::max());
     return status.code() == Code::kDataLoss ? Status(Code::kUnavailable, status.message()) : status;
@@ -80,14 +76,14 @@ class Rejoining {
     return {};
   }
 
-  Result<std::string> AwaitValue(const std::string& key) {
-    return AwaitOutput({"get", "--print-value-only", key});
+  Result<std::string> AwaitValue(int other, const std::string& key) {
+    return AwaitOutput(other, {"get", "--print-value-only", key});
   }
 
-  Result<std::string> AwaitOutput(const Words& command) {
+  Result<std::string> AwaitOutput(int other, const Words& command) {
     std::string output;
     UPWELL_TRY(ensemble_.Retry(watch_others_, [&]() -> Status {
-      UPWELL_LET(said, ensemble_.Control({others_.front()}, command));
+      UPWELL_LET(said, ensemble_.Control({other}, command));
       output = std::move(said);
       return {};
     }));
@@ -95,19 +91,23 @@ class Rejoining {
     return output;
   }
 
-  // A batch that they have passed and no longer hold was trimmed.
+  // A batch that they have passed and no longer hold was trimmed. One of them may be damaged.
   Status ProtectWrites(const MemberLog& log) {
     const std::optional<LoggedAppend>& last = log.last_append;
     if (!last) return {};
-    UPWELL_LET(head, AwaitValue(last->head_key));
-    UPWELL_LET(batch, AwaitValue(last->key));
-    if (head >= last->head && (batch.empty() || batch == last->batch)) return {};
+    std::string head;
+    for (const int other : others_) {
+      UPWELL_LET(their_head, AwaitValue(other, last->head_key));
+      UPWELL_LET(batch, AwaitValue(other, last->key));
+      if (their_head >= last->head && (batch.empty() || batch == last->batch)) return {};
+      head = std::max(head, their_head);
+    }
     // A full etcd has refused the batch that would follow theirs.
     std::uint64_t theirs = 0;
     std::uint64_t own = 0;
     if (absl::SimpleAtoi(head, &theirs) && absl::SimpleAtoi(last->head, &own) &&
         own == theirs + 1) {
-      UPWELL_LET(alarms, AwaitOutput({"alarm", "list"}));
+      UPWELL_LET(alarms, AwaitOutput(others_.front(), {"alarm", "list"}));
       if (last->met_alarm || alarms.find("NOSPACE") != std::string::npos) return {};
     }
     // It may have been acknowledged even if this member never heard that it was committed.
@@ -124,11 +124,11 @@ class Rejoining {
       std::uint64_t follower = 0;
       for (const int other : others_) {
         UPWELL_LET(state, ensemble_.Control({other}, {"endpoint", "status", "-w=json"}));
-        term = Field(state, "raftTerm");
-        their_index_ = Field(state, "raftIndex");
+        term = JsonNumber(state, "raftTerm");
+        their_index_ = JsonNumber(state, "raftIndex");
         if (term > past) return {};
-        const std::uint64_t id = Field(state, "member_id");
-        if (id != Field(state, "leader")) follower = id;
+        const std::uint64_t id = JsonNumber(state, "member_id");
+        if (id != JsonNumber(state, "leader")) follower = id;
       }
       UPWELL_TRY(ensemble_.Control(others_, {"move-leader", fmt::format("{:x}", follower)}));
       term = past + 1;
@@ -156,6 +156,41 @@ class Rejoining {
     return identity;
   }
 
+  // Without this member, etcd goes by the oldest version among the others.
+  Status CheckCanJoinAnew() {
+    Status fit;
+    for (const int other : others_) {
+      UPWELL_LET(state, AwaitOutput(other, {"endpoint", "status", "-w=json"}));
+      fit = CheckNotOlderThan(state);
+      if (fit.ok()) break;
+    }
+    return fit;
+  }
+
+  // The leader sends its whole database to a member that is far behind, and with it any damage,
+  // which would then have the majority. The others may be only two, so the checksums must decide.
+  Status AvoidDamagedLeader() {
+    const auto states =
+        ensemble_.Control(others_, {"endpoint", "status", "-w=json", "--command-timeout=5s"});
+    if (!states.ok()) return {};
+    const std::vector<std::uint64_t> ids = JsonNumbers(*states, "member_id");
+    if (ids.size() != others_.size()) return {};
+    const std::size_t leader = std::ranges::find(ids, JsonNumber(*states, "leader")) - ids.begin();
+    for (std::size_t i = 0; i < ids.size() && leader < ids.size(); ++i) {
+      if (i == leader) continue;
+      const Result<std::uint64_t> sound = CheckLogOf(ensemble_, others_[i], prefix_);
+      if (!sound.ok()) continue;
+      const Result<std::uint64_t> leaders = CheckLogOf(ensemble_, others_[leader], prefix_);
+      if (leaders.ok() ? *leaders >= *sound : leaders.code() != Code::kDataLoss) break;
+      spdlog::warn("the etcd member at {} has damaged data; restart it",
+                   ensemble_.ClientAddress(others_[leader]));
+      return ensemble_.Retry(watch_others_, [&] {
+        return ensemble_.Control(others_, {"move-leader", fmt::format("{:x}", ids[i])}).status();
+      });
+    }
+    return {};
+  }
+
   Status TakeNewIdentity() {
     spdlog::info("{} has no data that it can go on from, so it joins under a new identity",
                  dir_.string());
@@ -174,6 +209,7 @@ class Rejoining {
   // Fails with kDataLoss if the member cannot run on its data, or comes to other keys than the
   // rest.
   Status CatchUp(Duration still_time) {
+    UPWELL_TRY(AvoidDamagedLeader());
     UPWELL_LET(address, UnusedLoopbackAddress());
     EtcdEnsemble hidden = ensemble_.WithClientAddress(member_, address);
     UPWELL_LET(command, hidden.Command(member_, dir_, /*founding=*/false));
@@ -212,27 +248,9 @@ class Rejoining {
     return hidden.Retry(watch_own, [&] { return CompareKeys(hidden); });
   }
 
-  // Raft cannot tell two histories apart that went on from one copy, or began with one `--found`.
-  Status CompareKeys(EtcdEnsemble& hidden) const {
-    const Words hash = {"endpoint", "hashkv", "-w=json", kTimeToHash};
-    UPWELL_LET(own, hidden.Control({member_}, hash));
-    Result<std::string> theirs = Status(Code::kUnavailable, "no other member answers");
-    for (const int other : others_) {
-      if (!hidden.Write({other}).ok()) continue;
-      Words at_revision = hash;
-      at_revision.push_back(fmt::format("--rev={}", Field(own, "revision")));
-      theirs = hidden.Control({other}, at_revision);
-      // A revision that has been compacted cannot be named, even if it is the newest.
-      if (!theirs.ok()) theirs = hidden.Control({other}, hash);
-      if (theirs.ok()) break;
-    }
-    UPWELL_TRY(theirs);
-    if (Field(own, "hash") == Field(*theirs, "hash")) return {};
-    UPWELL_TRY(hidden.Write({member_}));
-    UPWELL_LET(later, hidden.Control({member_}, hash));
-    if (Field(later, "compact_revision") != Field(own, "compact_revision")) {
-      return {Code::kUnavailable, "a compaction came between the hashes"};
-    }
+  Status CompareKeys(const EtcdEnsemble& hidden) const {
+    UPWELL_LET(outvoted, IsOutvoted(hidden, member_, others_));
+    if (!outvoted) return {};
     return Error(Code::kDataLoss, "{} has other keys than the rest of etcd", dir_.string());
   }
 
@@ -240,6 +258,7 @@ class Rejoining {
   const int member_;
   const std::vector<int> others_;
   const fs::path dir_;
+  const std::string prefix_;
   const EtcdEnsemble::Watch watch_others_;
   Daemon process_;
   std::uint64_t their_index_ = 0;  // How far the others have committed.
@@ -248,9 +267,9 @@ class Rejoining {
 }  // namespace
 
 Status Rejoin(EtcdEnsemble& ensemble, int member, const std::vector<int>& others,
-              const fs::path& data_dir, const fs::path& run_dir,
+              const fs::path& data_dir, const fs::path& run_dir, const std::string& prefix,
               const EtcdEnsemble::Watch& watch_others) {
-  return Rejoining(ensemble, member, others, data_dir, run_dir, watch_others).Run();
+  return Rejoining(ensemble, member, others, data_dir, run_dir, prefix, watch_others).Run();
 }
 
 }  // namespace upwell

@@ -19,8 +19,9 @@ inline constexpr int kTriesWithOwnData = 3;
 // The member catches up in a process that no node can reach, with its lock and its output under
 // `run_dir`. On success that has ended, and the caller starts the member. It may be interrupted
 // anywhere, and repeated. If the member has writes that the others lack, it fails and `IsAhead`.
+// `prefix` is that of Upwell's keys.
 Status Rejoin(EtcdEnsemble& ensemble, int member, const std::vector<int>& others,
               const std::filesystem::path& data_dir, const std::filesystem::path& run_dir,
-              const EtcdEnsemble::Watch& watch_others);
+              const std::string& prefix, const EtcdEnsemble::Watch& watch_others);
 
 }  // namespace upwell

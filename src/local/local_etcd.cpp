@@ -4,7 +4,10 @@
 #include <map>
 
 #include "base/status.h"
+#include "config/settings.h"
+#include "etcd/comparison.h"
 #include "etcd/member_directory.h"
+#include "etcd/programs.h"
 #include "etcd/rejoin.h"
 #include "etcd/roll_call.h"
 #include "etcd/wal.h"
@@ -153,7 +156,7 @@ Status LocalEtcd::TryToRevive() {
   }
   for (const int member : kEveryone) {
     if (std::ranges::count(members, member) > 0) continue;
-    UPWELL_TRY(Rejoin(ensemble_, member, members, DataDir(member), dir_,
+    UPWELL_TRY(Rejoin(ensemble_, member, members, DataDir(member), dir_, Settings().etcd_prefix,
                       [&] { return AllRunning(members); }));
     UPWELL_TRY(Start(member, /*founding=*/false));
   }
@@ -162,22 +165,29 @@ Status LocalEtcd::TryToRevive() {
     if (daemons_[member].started()) UPWELL_TRY(ensemble_.AwaitWrite({member}, watch));
   }
   UPWELL_TRY(ensemble_.AwaitWrite(kEveryone, watch));
+  if (const std::optional<int> outvoted = FindOutvoted(ensemble_, kEveryone)) {
+    UPWELL_TRY(Kill({daemons_[*outvoted]}));
+    return Error(Code::kUnavailable, "{} has other keys than the rest of etcd",
+                 DataDir(*outvoted).string());
+  }
   return watch();
 }
 
-// A try fails with kUnavailable if a member ends: one with a damaged disk, or one that had been
-// killed but had not yet died.
+// A try fails with kUnavailable if a member ends: one with a damaged disk, one that was outvoted,
+// or one that had been killed but had not yet died.
 Status LocalEtcd::Revive() {
   UPWELL_TRY(FinishRefounding());
   Status ended;
   for (int tries = 0; tries < kEtcdMembers; ++tries) {
     Status status = TryToRevive();
     if (status.code() == Code::kDataLoss && !ended.ok()) {
+      UPWELL_TRY(CheckMachineIsFit(ended));
       return Error(status.code(), "{}.\n{}", status.message(), ended.message());
     }
     if (status.code() != Code::kUnavailable) return status;
     ended = std::move(status);
   }
+  UPWELL_TRY(CheckMachineIsFit(ended));
   return ended;
 }
 

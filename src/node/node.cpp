@@ -385,10 +385,11 @@ class Node {
   SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader(), archive_, pulse_};
   AttachGuard attach_guard_{log_, sources_};
   WaitService waits_{log_};
-  StatusService status_{log_,       options_, counters_,       barriers_, tiers_,
-                        pieces_,    dirty_,   images_,         archiver_, scrubber_,
-                        collector_, pulse_,   checkpointer_,   losses_,   archive_,
-                        admission_, *usage_,  reads_.advice(), appender_, world_.log_members};
+  StatusService status_{
+      log_,          options_,   counters_,         barriers_,  tiers_,     pieces_,
+      dirty_,        images_,    archiver_,         scrubber_,  collector_, pulse_,
+      checkpointer_, losses_,    archive_,          admission_, *usage_,    reads_.advice(),
+      appender_,     world_.log, world_.log_members};
 
   Server server_{world_.runtime,
                  {.tokens = options_.tokens,

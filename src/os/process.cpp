@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -79,15 +80,19 @@ std::vector<int> OpenDescriptors() {
   return open;
 }
 
-std::string ReadToEnd(Pipe pipe) {
-  pipe.to = Fd();
-  const int fd = pipe.from.get();
+std::string ReadToEnd(const Fd& file) {
+  const int fd = file.get();
   std::string text;
   std::array<char, 4096> buffer;
   for (ssize_t size; (size = TEMP_FAILURE_RETRY(read(fd, buffer.data(), buffer.size()))) > 0;) {
     text.append(buffer.data(), size);
   }
   return text;
+}
+
+std::string ReadToEnd(Pipe pipe) {
+  pipe.to = Fd();
+  return ReadToEnd(pipe.from);
 }
 
 // Forks, and in the child calls `prepare`, which may only make system calls and gives whether
@@ -171,6 +176,12 @@ Status Daemon::Ended() const {
   std::deque<std::string> last_lines;
   std::ifstream log(log_path_);
   for (std::string line; std::getline(log, line);) {
+    // etcd's stack trace would hide its cause. Each call takes two lines, the second indented.
+    if (line.empty() || line.starts_with("goroutine ")) continue;
+    if (line.starts_with('\t') && !last_lines.empty()) {
+      last_lines.pop_back();
+      continue;
+    }
     last_lines.push_back(line);
     if (last_lines.size() > kLogLinesShown) last_lines.pop_front();
   }
@@ -204,15 +215,18 @@ Status Kill(const std::vector<Daemon>& daemons) {
 
 Result<std::string> RunProgram(const std::vector<std::string>& command) {
   UPWELL_LET(output, MakePipe());
+  const Fd errors(memfd_create("errors", MFD_CLOEXEC));  // Unlike a pipe, it never fills.
+  if (!errors.valid()) return SystemError(Code::kIoError, "make a file in memory");
   UPWELL_LET(child, Spawn(command, [&](int /*report_fd*/) {
                return dup2(output.to.get(), STDOUT_FILENO) >= 0 &&
-                      dup2(output.to.get(), STDERR_FILENO) >= 0;
+                      dup2(errors.get(), STDERR_FILENO) >= 0;
              }));
   std::string text = ReadToEnd(std::move(output));
   int status = 0;
   waitpid(child, &status, 0);
-  if (status != 0) return Status(Code::kUnavailable, std::move(text));
-  return text;
+  if (status == 0) return text;
+  lseek(errors.get(), 0, SEEK_SET);
+  return Status(Code::kUnavailable, text + ReadToEnd(errors));
 }
 
 Status BecomeProgram(const std::vector<std::string>& command) {

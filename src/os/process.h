@@ -44,7 +44,7 @@ class Daemon {
 // Sends SIGKILL to those that are running, and waits until they have ended.
 Status Kill(const std::vector<Daemon>& daemons);
 
-// Runs `command` to its end, and gives its output. A failure's message is that output.
+// Runs `command` to its end, and gives its standard output. A failure's message has both streams.
 Result<std::string> RunProgram(const std::vector<std::string>& command);
 
 // Turns this process into `command`. Returns only if it fails.

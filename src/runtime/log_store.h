@@ -47,6 +47,11 @@ class LogStore {
   // If a server on this machine leads the others, asks it to hand over to one on another machine.
   // Gives whether it did. Safety never rests on who leads.
   virtual Task<Result<bool>> MoveLeaderAway() = 0;
+
+  // The names of servers whose data the others are known to outvote. The calls above hide them.
+  virtual Task<std::vector<std::string>> FindDamagedMembers() {
+    co_return std::vector<std::string>();
+  }
 };
 
 // One of the servers that keep the log, reached on its own. The log hides a member that is down.

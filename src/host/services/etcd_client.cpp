@@ -11,6 +11,7 @@
 namespace upwell {
 namespace {
 
+constexpr const char* kTxnMethod = "/etcdserverpb.KV/Txn";
 constexpr Duration kCallTimeout = 4s;
 // etcd silently drops what it had forwarded to a leader that died, so waiting longer is useless
 // then. But giving up is useless when its disk is merely slow. Hence tries overlap.
@@ -35,25 +36,115 @@ bool IsRefusedForSize(const Status& status) {
   });
 }
 
-}  // namespace
-
-Task<Result<etcd::TxnResponse>> EtcdClient::Run(const etcd::Txn& txn) {
-  UPWELL_CO_LET(answer,
-                co_await Call("/etcdserverpb.KV/Txn", Bytes::Copy(txn.SerializeAsString())));
+Result<etcd::TxnResponse> ParseAnswer(const etcd::Txn& txn, const std::string& answer) {
   etcd::TxnResponse response;
   if (!response.ParseFromString(answer) ||
       response.outcomes_size() !=
           (response.conditions_held() ? txn.then_size() : txn.otherwise_size())) {
-    co_return Error(Code::kUnavailable, "etcd sent a malformed answer");
+    return Error(Code::kUnavailable, "etcd sent a malformed answer");
   }
+  return response;
+}
+
+}  // namespace
+
+Task<Result<etcd::TxnResponse>> EtcdClient::Run(const etcd::Txn& txn) {
+  Result<etcd::TxnResponse> response = etcd::TxnResponse();
+  const Collect take = [&](std::size_t /*member*/, const std::string& answer) -> std::size_t {
+    response = ParseAnswer(txn, answer);
+    return 0;
+  };
+  UPWELL_CO_TRY(co_await Call(kTxnMethod, Bytes::Copy(txn.SerializeAsString()), 1, take));
   co_return response;
+}
+
+Task<Result<etcd::TxnResponse>> EtcdClient::RunOn(std::size_t member, const etcd::Txn& txn) {
+  const auto answer =
+      co_await Within(Now() + kCallTimeout,
+                      members_[member].Call(kTxnMethod, Bytes::Copy(txn.SerializeAsString())));
+  if (!answer || !answer->ok())
+    co_return Error(Code::kUnavailable, "etcd: {} does not answer", members_[member].address());
+  co_return ParseAnswer(txn, **answer);
+}
+
+std::vector<std::size_t> EtcdClient::Winners(const Question& question,
+                                             const Answers& answers) const {
+  std::vector<std::size_t> most;
+  for (const auto& [member, answer] : answers) {
+    std::vector<std::size_t> alike;
+    for (const auto& [other, theirs] : answers) {
+      if (other == member || question.alike(answer, theirs)) alike.push_back(other);
+    }
+    if (alike.size() > most.size()) most = std::move(alike);
+  }
+  const bool wins = most.size() >= half() && 2 * most.size() > answers.size();
+  return wins ? most : std::vector<std::size_t>();
+}
+
+Task<Result<std::vector<etcd::TxnResponse>>> EtcdClient::Agree(const Question& question) {
+  Answers answers;
+  std::vector<std::size_t> winners;
+  const Collect count = [&](std::size_t member, const std::string& answer) -> std::size_t {
+    if (auto response = ParseAnswer(question.txn, answer); response.ok())
+      answers[member] = *std::move(response);
+    winners = Winners(question, answers);
+    return winners.empty() ? half() - std::min(answers.size(), half() - 1) : 0;
+  };
+  const Status status =
+      co_await Call(kTxnMethod, Bytes::Copy(question.txn.SerializeAsString()), half(), count);
+  if (!status.ok() && answers.size() >= std::max<std::size_t>(half(), 2))
+    co_return Error(
+        Code::kUnavailable,
+        "etcd: its members give different answers, and have no majority; start any that is down");
+  UPWELL_CO_TRY(status);
+  std::vector<etcd::TxnResponse> agreed;
+  for (auto& [member, answer] : answers) {
+    if (std::ranges::count(winners, member) > 0) {
+      agreed.push_back(std::move(answer));
+    } else {
+      lost_votes_[member] = question;
+    }
+  }
+  co_return agreed;
+}
+
+Task<std::vector<std::size_t>> EtcdClient::Losers(const Question& question) {
+  std::vector<Task<Result<etcd::TxnResponse>>> asking;
+  for (std::size_t member = 0; member < size(); ++member)
+    asking.push_back(RunOn(member, question.txn));
+  auto responses = co_await WhenAll(std::move(asking));
+  Answers answers;
+  for (std::size_t member = 0; member < size(); ++member) {
+    if (responses[member].ok()) answers[member] = *std::move(responses[member]);
+  }
+  const std::vector<std::size_t> winners = Winners(question, answers);
+  std::vector<std::size_t> losers;
+  for (const auto& [member, answer] : answers) {
+    if (!winners.empty() && std::ranges::count(winners, member) == 0) losers.push_back(member);
+  }
+  co_return losers;
+}
+
+// A write may come between the members' answers, so a member must lose twice.
+Task<std::vector<std::string>> EtcdClient::FindOutvoted(const Question& question) {
+  for (const std::size_t member : co_await Losers(question)) lost_votes_[member] = question;
+  std::vector<std::string> addresses;
+  for (const auto suspects = lost_votes_; const auto& [member, lost] : suspects) {
+    if (std::ranges::count(co_await Losers(lost), member) > 0) {
+      addresses.push_back(members_[member].address());
+    } else {
+      lost_votes_.erase(member);
+    }
+  }
+  co_return addresses;
 }
 
 Task<Status> EtcdClient::Compact(std::int64_t revision) {
   etcd::Compaction request;
   request.set_revision(revision);
-  co_return (co_await Call("/etcdserverpb.KV/Compact", Bytes::Copy(request.SerializeAsString())))
-      .status();
+  const Collect ignore = [](std::size_t, const std::string&) -> std::size_t { return 0; };
+  co_return co_await Call("/etcdserverpb.KV/Compact", Bytes::Copy(request.SerializeAsString()), 1,
+                          ignore);
 }
 
 Task<std::optional<etcd::MemberStatus>> EtcdClient::StatusOf(std::size_t member) {
@@ -94,20 +185,27 @@ Task<Result<bool>> EtcdClient::MoveLeaderFrom(std::vector<std::size_t> unfit) {
   co_return true;
 }
 
-Task<Result<std::string>> EtcdClient::Call(std::string method, Bytes request) {
+Task<Status> EtcdClient::Call(std::string method, Bytes request, std::size_t needed,
+                              Collect collect) {
   const MonotonicTime deadline = Now() + kCallTimeout;
-  Result<std::string> outcome = Error(Code::kUnavailable, "no member answered in time");
+  Status outcome = Error(Code::kUnavailable, "too few members answered in time");
   auto decided = [&] { return outcome.code() != Code::kUnavailable; };
   Signal try_ended;
   auto try_member = [&](std::size_t member) -> Task<> {
     const MonotonicTime began = Now();
     auto answer = co_await members_[member].Call(method, request);
     if (decided()) co_return;
-    outcome = std::move(answer);
-    if (outcome.ok()) {
-      preferred_ = member;
+    if (answer.ok()) {
       stretch_ = {2 * (Now() - began), Now() + kStretchLife};
-    } else if (IsRefusedForSize(outcome.status())) {
+      const std::size_t needed_before = std::exchange(needed, collect(member, *answer));
+      if (needed > 0 && needed < needed_before) co_return;  // The rest have been asked already.
+      if (needed == 0) {
+        outcome = {};
+        preferred_ = member;
+      }
+    } else if (!IsRefusedForSize(answer.status())) {
+      outcome = answer.status();
+    } else {
       outcome = Error(Code::kLimitExceeded,
                       "etcd refuses a request of {} bytes; give it a --max-request-bytes of at "
                       "least its default, 1.5 MiB",
@@ -121,9 +219,11 @@ Task<Result<std::string>> EtcdClient::Call(std::string method, Bytes request) {
   const Duration hedge_delay =
       std::clamp(stretch, kHedgeDelay, kMaxHedgeDelay) + kHedgeDelayPerByte * request.size();
   const std::size_t first = preferred_;
+  const std::size_t at_once = needed;
   for (std::size_t count = 1; !decided() && Now() < deadline; ++count) {
-    if (count > 1) ++repeats_;
+    if (count > at_once) ++repeats_;
     tries.Spawn(try_member((first + count - 1) % members_.size()));
+    if (count < at_once) continue;
     const MonotonicTime hedge = tries.size() < kMaxTriesAtOnce ? Now() + hedge_delay : deadline;
     const bool ended = co_await try_ended.Wait(std::min(deadline, hedge));
     if (ended && !decided() && count % members_.size() == 0) {
@@ -133,7 +233,7 @@ Task<Result<std::string>> EtcdClient::Call(std::string method, Bytes request) {
   if (outcome.ok() || outcome.code() == Code::kLimitExceeded) co_return outcome;
   // Tries that were neither answered nor refused: etcd may be slower than a whole call.
   if (tries.size() > 1) stretch_ = {2 * hedge_delay, Now() + kStretchLife};
-  if (const std::string& message = outcome.status().message(); message.ends_with(kFullAlarm)) {
+  if (const std::string& message = outcome.message(); message.ends_with(kFullAlarm)) {
     const Status full = Error(Code::kUnavailable,
                               "{}, and stays so until an operator frees it: see \"A full "
                               "etcd\" in docs/recovery.md",
@@ -145,7 +245,7 @@ Task<Result<std::string>> EtcdClient::Call(std::string method, Bytes request) {
     }
     co_return full;
   }
-  co_return Error(Code::kUnavailable, "etcd: {}", outcome.status().message());
+  co_return Error(Code::kUnavailable, "etcd: {}", outcome.message());
 }
 
 }  // namespace upwell

@@ -4,8 +4,12 @@
 //   small/N, large/N        the batches, apart so that one read can bound its bytes
 //   snapshot                N, then the state's checksum and size in 20 digits each
 //   part/SNAPSHOT/OFFSET    the state of the snapshot with that value
+//
+// One member's database may be damaged, so batches and snapshots are read from a majority. Appends
+// and barriers take one member's word as long as its `Head` fits what a majority has said.
 #include "host/services/etcd_log_store.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/status.h"
@@ -65,6 +69,33 @@ std::string_view ValueIn(const etcd::TxnResponse& response, int index) {
   return entries.empty() ? std::string_view() : entries[0].value();
 }
 
+// Each append adds one to the head's number, and etcd adds one to its version. So the two keep
+// their distance for the log's whole life, except on a member that has damaged either.
+struct Head {
+  std::uint64_t number = 0;
+  std::optional<std::uint64_t> distance;  // None while the log is empty.
+};
+
+Head HeadOf(const etcd::KeyValue& entry) {
+  if (entry.value().empty()) return {};
+  const std::uint64_t number = NumberIn(entry.value());
+  const bool well_formed = entry.value() == Digits(number);
+  return {number, well_formed ? number - entry.version() : Checksum(entry.value())};
+}
+
+// Every request that reads the head does so last.
+Head HeadIn(const etcd::TxnResponse& response) {
+  const etcd::TxnResponse::Outcome& last = *response.outcomes().rbegin();
+  if (last.has_put()) return HeadOf(last.put().previous());
+  return last.read().entries().empty() ? Head() : HeadOf(last.read().entries(0));
+}
+
+// `known` is from before the request, so a sound member has reached it unless all have gone back.
+bool HeadsAlike(const Head& one, const Head& other, const Head& known) {
+  return one.distance == other.distance &&
+         (one.number >= known.number) == (other.number >= known.number);
+}
+
 class EtcdLogStore final : public LogStore {
  public:
   EtcdLogStore(EtcdClient client, const EtcdOptions& options)
@@ -82,54 +113,62 @@ class EtcdLogStore final : public LogStore {
     }
     SetPut(txn.add_then(), key, batch);
     SetPut(txn.add_then(), head_, Digits(number));
+    txn.mutable_then(1)->mutable_put()->set_give_previous(true);
     SetRange(txn.add_otherwise()->mutable_read(), key);
     SetRange(txn.add_otherwise()->mutable_read(), head_);
 
+    const Head before = known_;
     const std::uint64_t repeats = client_.repeats();
-    UPWELL_CO_LET(response, co_await client_.Run(txn));
+    UPWELL_CO_LET(response, co_await Run(txn));
+    const bool repeated = client_.repeats() != repeats;
+    const Head head = HeadIn(response);
+    if (!Accept(head, before) && !(number == 1 && response.conditions_held())) {
+      UPWELL_CO_TRY(co_await AgreeOnHead());
+      if (head.distance != known_.distance || head.number < std::min(before.number, known_.number))
+        co_return Error(Code::kUnavailable, "etcd: the member that answered was outvoted");
+    }
     // The try that answered may have lost to another try of this very call.
     co_return response.conditions_held() ||
-        (client_.repeats() != repeats && ValueIn(response, 0) == batch &&
-         NumberIn(ValueIn(response, 1)) == number);
+        (repeated && ValueIn(response, 0) == batch && head.number == number);
   }
 
-  // etcd 3.4 can answer a linearizable read with stale data after a pause, so this is a write.
-  // Deleting a key that never exists goes through Raft like any other, but adds no revision.
   Task<Result<std::uint64_t>> Barrier() override {
-    etcd::Txn txn;
-    SetRange(txn.add_then()->mutable_erase(), root_ + "barrier");
-    SetRange(txn.add_then()->mutable_read(), head_);
-    UPWELL_CO_LET(response, co_await client_.Run(txn));
-    co_return NumberIn(ValueIn(response, 1));
+    if (known_.distance && !in_doubt_) {
+      const Head before = known_;
+      const etcd::Txn txn = BarrierTxn();
+      UPWELL_CO_LET(response, co_await Run(txn));
+      if (const Head head = HeadIn(response); Accept(head, before)) co_return head.number;
+    }
+    co_return co_await AgreeOnHead();
   }
 
   Task<Result<std::vector<std::string>>> Read(std::uint64_t first) override {
-    etcd::Txn txn;
+    EtcdClient::Question question;
     for (const char* family : kFamilies) {
-      SetRange(txn.add_then()->mutable_read(), Key(family, first),
+      SetRange(question.txn.add_then()->mutable_read(), Key(family, first),
                Key(family, first + kBatchesPerRead));
     }
-    txn.mutable_then(1)->mutable_read()->set_limit(kLargeBatchesPerRead);
-    SetRange(txn.add_then()->mutable_read(), snapshot_);
-    UPWELL_CO_LET(response, co_await client_.Run(txn));
-    if (first <= NumberIn(ValueIn(response, 2))) {
-      co_return Error(Code::kTrimmed, "batch {} has been trimmed from the log", first);
-    }
-
-    std::vector<std::string> batches;
-    std::array<int, kFamilies.size()> taken{};
-    auto take_next_from = [&](int family) {
-      auto& entries = *response.mutable_outcomes(family)->mutable_read()->mutable_entries();
-      if (taken[family] == entries.size() ||
-          entries[taken[family]].key() != Key(kFamilies[family], first + batches.size())) {
-        return false;
-      }
-      batches.push_back(std::move(*entries[taken[family]++].mutable_value()));
-      return true;
+    question.txn.mutable_then(1)->mutable_read()->set_limit(kLargeBatchesPerRead);
+    SetRange(question.txn.add_then()->mutable_read(), snapshot_);
+    SetRange(question.txn.add_then()->mutable_read(), head_);
+    const auto is_trimmed = [first](const etcd::TxnResponse& response) {
+      return first <= NumberIn(ValueIn(response, 2));
     };
-    while (take_next_from(0) || take_next_from(1)) {
-    }
-    co_return batches;
+    // One that answered later may have more.
+    question.alike = [=, this, known = known_](const etcd::TxnResponse& one,
+                                               const etcd::TxnResponse& other) {
+      if (is_trimmed(one) || is_trimmed(other)) return is_trimmed(one) == is_trimmed(other);
+      const std::uint64_t last = std::min(HeadIn(one).number, HeadIn(other).number);
+      return HeadsAlike(HeadIn(one), HeadIn(other), known) &&
+             BatchesIn(one, first, last) == BatchesIn(other, first, last);
+    };
+    UPWELL_CO_LET(answers, co_await client_.Agree(question));
+    if (is_trimmed(answers.front()))
+      co_return Error(Code::kTrimmed, "batch {} has been trimmed from the log", first);
+    const auto& earliest = *std::ranges::min_element(
+        answers, {}, [](const auto& answer) { return HeadIn(answer).number; });
+    const auto batches = BatchesIn(earliest, first, HeadIn(earliest).number);
+    co_return std::vector<std::string>(batches.begin(), batches.end());
   }
 
   Task<Status> Trim(LogSnapshot snapshot) override {
@@ -167,15 +206,108 @@ class EtcdLogStore final : public LogStore {
     co_return Status();
   }
 
+  // A damaged leader may have sent its database to another member. The checksum still tells.
   Task<Result<LogSnapshot>> ReadSnapshot() override {
+    Result<LogSnapshot> snapshot = co_await ReadSnapshotFrom(std::nullopt);
+    if (snapshot.code() != Code::kDataLoss) co_return snapshot;
+    for (std::size_t member = 0; member < client_.size(); ++member) {
+      Result<LogSnapshot> own = co_await ReadSnapshotFrom(member);
+      if (own.ok() && own->last_batch > 0) co_return own;
+      if (own.code() == Code::kUnavailable) snapshot = std::move(own);
+    }
+    co_return snapshot;
+  }
+
+  Task<Result<bool>> MoveLeaderAway() override { return client_.MoveLeaderFrom(on_this_machine_); }
+
+  Task<std::vector<std::string>> FindDamagedMembers() override {
+    const EtcdClient::Question question = HeadQuestion();
+    co_return co_await client_.FindOutvoted(question);
+  }
+
+ private:
+  static constexpr std::array kFamilies = {"small/", "large/"};
+
+  // While etcd did not answer, a member may have started on a database that lacks the newest head.
+  Task<Result<etcd::TxnResponse>> Run(const etcd::Txn& txn) {
+    auto response = co_await client_.Run(txn);
+    if (!response.ok()) in_doubt_ = true;
+    co_return response;
+  }
+
+  // etcd 3.4 can answer a linearizable read with stale data after a pause, so this is a write.
+  // Deleting a key that never exists goes through Raft like any other, but adds no revision.
+  etcd::Txn BarrierTxn() const {
+    etcd::Txn txn;
+    SetRange(txn.add_then()->mutable_erase(), root_ + "barrier");
+    SetRange(txn.add_then()->mutable_read(), head_);
+    return txn;
+  }
+
+  EtcdClient::Question HeadQuestion() const {
+    return {BarrierTxn(),
+            [known = known_](const etcd::TxnResponse& one, const etcd::TxnResponse& other) {
+              return HeadsAlike(HeadIn(one), HeadIn(other), known);
+            }};
+  }
+
+  // Whether one member's word will do, for a request that began when `before` was known.
+  bool Accept(const Head& head, const Head& before) {
+    if (in_doubt_ || !head.distance || head.distance != known_.distance ||
+        head.number < before.number)
+      return false;
+    known_.number = std::max(known_.number, head.number);
+    return true;
+  }
+
+  Task<Result<std::uint64_t>> AgreeOnHead() {
+    const EtcdClient::Question question = HeadQuestion();
+    UPWELL_CO_LET(answers, co_await client_.Agree(question));
+    known_ = HeadIn(*std::ranges::max_element(
+        answers, {}, [](const auto& answer) { return HeadIn(answer).number; }));
+    in_doubt_ = false;
+    co_return known_.number;
+  }
+
+  // Those that follow each other from `first`, up to `last`.
+  std::vector<std::string_view> BatchesIn(const etcd::TxnResponse& response, std::uint64_t first,
+                                          std::uint64_t last) const {
+    std::vector<std::string_view> batches;
+    std::array<int, kFamilies.size()> taken{};
+    const auto take_next_from = [&](int family) {
+      const auto& entries = response.outcomes(family).read().entries();
+      if (taken[family] == entries.size() ||
+          entries[taken[family]].key() != Key(kFamilies[family], first + batches.size())) {
+        return false;
+      }
+      batches.push_back(entries[taken[family]++].value());
+      return true;
+    };
+    while (first + batches.size() <= last && (take_next_from(0) || take_next_from(1))) {
+    }
+    return batches;
+  }
+
+  // Without `member`, from a majority.
+  Task<Result<LogSnapshot>> ReadSnapshotFrom(std::optional<std::size_t> member) {
     std::string label;
     std::string state;
     // Each round reads the next part, or finds that a later snapshot has replaced this one.
     do {
-      etcd::Txn txn;
-      SetRange(txn.add_then()->mutable_read(), snapshot_);
-      SetRange(txn.add_then()->mutable_read(), PartKey(label, state.size()));
-      UPWELL_CO_LET(response, co_await client_.Run(txn));
+      EtcdClient::Question question;
+      SetRange(question.txn.add_then()->mutable_read(), snapshot_);
+      SetRange(question.txn.add_then()->mutable_read(), PartKey(label, state.size()));
+      question.alike = [](const etcd::TxnResponse& one, const etcd::TxnResponse& other) {
+        return ValueIn(one, 0) == ValueIn(other, 0) && ValueIn(one, 1) == ValueIn(other, 1);
+      };
+      etcd::TxnResponse response;
+      if (member) {
+        UPWELL_CO_LET(own, co_await client_.RunOn(*member, question.txn));
+        response = std::move(own);
+      } else {
+        UPWELL_CO_LET(answers, co_await client_.Agree(question));
+        response = std::move(answers.front());
+      }
       if (ValueIn(response, 0) != label) {
         label = ValueIn(response, 0);
         state.clear();
@@ -187,17 +319,12 @@ class EtcdLogStore final : public LogStore {
     } while (state.size() < NumberIn(label, 2));
 
     if (!label.empty() && Checksum(state) != NumberIn(label, 1)) {
-      co_return Error(
-          Code::kDataLoss,
-          "the log's snapshot in etcd is damaged; recover the cluster from its archive");
+      co_return Error(Code::kDataLoss,
+                      "the log's snapshot is damaged in every member of etcd; recover the cluster "
+                      "from its archive");
     }
     co_return LogSnapshot{NumberIn(label), std::move(state)};
   }
-
-  Task<Result<bool>> MoveLeaderAway() override { return client_.MoveLeaderFrom(on_this_machine_); }
-
- private:
-  static constexpr std::array kFamilies = {"small/", "large/"};
 
   std::string Key(const char* family, std::uint64_t number) const {
     return root_ + family + Digits(number);
@@ -211,6 +338,8 @@ class EtcdLogStore final : public LogStore {
   const std::string root_;
   const std::string head_ = root_ + "head";
   const std::string snapshot_ = root_ + "snapshot";
+  Head known_;  // As a majority gave it, with any later number that fitted.
+  bool in_doubt_ = false;
 };
 
 }  // namespace

@@ -16,6 +16,8 @@ class GrpcClient {
   GrpcClient(HostRuntime& runtime, TlsPeer server, std::shared_ptr<const TlsContext> tls)
       : runtime_(runtime), server_(std::move(server)), tls_(std::move(tls)) {}
 
+  const std::string& address() const { return server_.address; }
+
   // Has no deadline of its own. Fails with kInvalidArgument if the server has judged the request
   // itself, and otherwise with kUnavailable.
   Task<Result<std::string>> Call(std::string method, Bytes request);

@@ -43,12 +43,18 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const
 // A barrier goes through Raft, so a member that is up but cut off from the others fails it too.
 Task<> StatusService::ProbeLogMembers(pb::StatusResponse& status) const {
   std::vector<Task<std::optional<Result<std::uint64_t>>>> probes;
+  const MonotonicTime deadline = Now() + kLogMemberWait;
   for (const LogMember& member : log_members_)
-    probes.push_back(Within(Now() + kLogMemberWait, member.store->Barrier()));
+    probes.push_back(Within(deadline, member.store->Barrier()));
   const auto answers = co_await WhenAll(std::move(probes));
   for (std::size_t i = 0; i < answers.size(); ++i) {
     if (const auto& answer = answers[i]; answer && answer->ok()) continue;
     status.add_problems(fmt::format("the etcd member at {} does not answer", log_members_[i].name));
+  }
+  const auto damaged = co_await Within(deadline, log_store_.FindDamagedMembers());
+  for (const std::string& name : damaged.value_or(std::vector<std::string>())) {
+    status.add_problems(
+        fmt::format("the etcd member at {} has damaged data, and is outvoted; restart it", name));
   }
 }
 

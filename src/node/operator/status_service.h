@@ -26,7 +26,7 @@ class StatusService {
                 const Scrubber& scrubber, const Collector& collector, const PulseKeeper& pulse,
                 const Checkpointer& checkpointer, const LossService& losses,
                 const GuardedArchive& archive, const ReadAdmission& admission, Usage& usage,
-                const LayoutAdvice& advice, const Appender& appender,
+                const LayoutAdvice& advice, const Appender& appender, LogStore& log_store,
                 std::span<const LogMember> log_members)
       : log_(log),
         options_(options),
@@ -47,6 +47,7 @@ class StatusService {
         usage_(usage),
         advice_(advice),
         appender_(appender),
+        log_store_(log_store),
         log_members_(log_members) {}
 
   Answered<StatusMethod> Report(const pb::Empty& request, const Call& call);
@@ -75,6 +76,7 @@ class StatusService {
   Usage& usage_;
   const LayoutAdvice& advice_;
   const Appender& appender_;
+  LogStore& log_store_;
   std::span<const LogMember> log_members_;
 };
 

@@ -19,6 +19,9 @@ class EtcdCluster {
   void Start(int member);
   void Kill(int member) { members_.at(member).process.reset(); }
   void Signal(int member, int signal) { members_.at(member).process->Signal(signal); }
+  std::filesystem::path DatabasePath(int member) const {
+    return directory_ / fmt::format("m{}/member/snap/db", member);
+  }
 
  private:
   struct Member {

@@ -1,0 +1,45 @@
+# One flipped bit in one member of etcd stopped the cluster
+
+**Found** on 0.4.0 by a tester, which was a model.
+
+**How it showed.** With a flip in the log's snapshot, no node started, and each advised a recovery that lost acknowledged writes. A flip in
+a batch stopped them too, or made them say that the log had gone backwards. And a sound member that restarted beside the damaged one was blamed,
+and had its data set aside.
+
+**Cause.** etcd checks its Raft log, but keeps no checksum of its database, and each member answers from its own. Nodes believed the first
+member that answered. A member that rejoined compared its keys with one peer, and took any difference for its own fault. After a full stop, `up` compared nothing.
+
+## Nodes
+
+Batches and snapshots are now read from two members, and from the third if those differ. If a majority has the same damaged snapshot, its checksum
+finds a sound copy.
+
+Appends and barriers are on the path of every write and read, so they still ask one member. They depend only on the key `head`. Each append adds one
+to its value, and etcd adds one to its version, so the two keep their distance for the log's whole life. A node learns that distance from a majority. It takes one
+member's word while the distance fits and the number has not gone down, and asks the majority again otherwise, and after any call that failed. An append gets the
+old head in the answer to its put, so it has no further operation, and 0.4.0 still recognises it in a member's Raft log.
+
+| Option | Why not |
+| --- | --- |
+| Try another member after a bad checksum | A batch is checked only by the next one, so a damaged last batch would be applied. The head has no checksum at all, and a flip there can give a stale barrier, or acknowledge an append that the others refused. |
+| A checksum in each batch | Stored logs and older nodes have none, and it covers neither keys nor the head. |
+| A majority for every call | It doubles the entries in Raft for each barrier, and adds a round trip to each commit. It was not measured. |
+| etcd's own check for corruption | Its alarm stops the whole of etcd. |
+
+## Members
+
+A member gives up its data only if a majority have the same keys and it has others. `up` compares all three at its end, and replaces the one that is outvoted,
+even if it was running. On many machines no Upwell process stays beside a member, so `status` names it, and its restart replaces it.
+
+A leader sends its database to a member that is over 5,000 entries behind, and the damage would then have the majority. Two members cannot vote, so before a
+member catches up it checks the leader's log against the log's own checksums, and moves the lead if they fail.
+
+**A wrong guess.** The first unit test flipped bits that the member never served, although its hash changed. Its database was under a KiB, and it seems that etcd reads so
+small a one from a copy in memory. The test now stores more, and flips until the member's own answers show the damage.
+
+**Cost.** A node must reach two members to start, to read the log from etcd, and after a call has failed. It reads those bytes twice. A member's restart reads the log from two peers.
+
+**Left.** `status` finds a damaged head on any member, but other damage only once the committer has read it. Such a batch or snapshot goes at the next trim.
+If one of the other two members is down too, reads of what differs wait for it.
+
+**Tests.** `tests/unit/host/damaged_etcd_test.cpp` and `tests/cluster/test_etcd_damage.py`.

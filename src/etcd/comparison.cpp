@@ -1,0 +1,102 @@
+#include "etcd/comparison.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "host/services/etcd_log_store.h"
+#include "log/records.pb.h"
+
+namespace upwell {
+namespace {
+
+constexpr const char* kTimeToHash = "--command-timeout=20s";
+constexpr const char* kTimeToGlance = "--command-timeout=5s";  // A member may be paused.
+
+// Raft cannot tell two histories apart that went on from one copy, or began with one `--found`.
+// Nor does it notice damage to a member's database.
+Result<bool> HaveSameKeys(const EtcdEnsemble& ensemble, int one, int other) {
+  const EtcdEnsemble::Words hash = {"endpoint", "hashkv", "-w=json", kTimeToHash};
+  UPWELL_LET(first, ensemble.Control({one}, hash));
+  UPWELL_TRY(ensemble.Write({other}));
+  EtcdEnsemble::Words at_revision = hash;
+  at_revision.push_back(fmt::format("--rev={}", JsonNumber(first, "revision")));
+  Result<std::string> second = ensemble.Control({other}, at_revision);
+  // A revision that has been compacted cannot be named, even if it is the newest.
+  if (!second.ok()) second = ensemble.Control({other}, hash);
+  UPWELL_TRY(second);
+  if (JsonNumber(first, "hash") == JsonNumber(*second, "hash")) return true;
+  UPWELL_TRY(ensemble.Write({one}));
+  UPWELL_LET(later, ensemble.Control({one}, hash));
+  if (JsonNumber(later, "compact_revision") != JsonNumber(first, "compact_revision"))
+    return Status(Code::kUnavailable, "a compaction came between the hashes");
+  return false;
+}
+
+Task<Result<std::uint64_t>> CheckChain(LogStore& log) {
+  UPWELL_CO_LET(end, co_await log.Barrier());
+  UPWELL_CO_LET(snapshot, co_await log.ReadSnapshot());
+  std::optional<std::uint64_t> checksum;
+  for (std::uint64_t last = snapshot.last_batch; last < end;) {
+    UPWELL_CO_LET(batches, co_await log.Read(last + 1));
+    if (batches.empty()) co_return Error(Code::kDataLoss, "it lacks batch {}", last + 1);
+    for (const std::string& bytes : batches) {
+      pb::UnparsedBatch batch;
+      if (!batch.ParseFromString(bytes) || (checksum && batch.previous_checksum() != *checksum))
+        co_return Error(Code::kDataLoss, "its batch {} or the next is damaged", last);
+      checksum = Checksum(bytes);
+      ++last;
+    }
+  }
+  co_return end;
+}
+
+}  // namespace
+
+Result<bool> IsOutvoted(const EtcdEnsemble& ensemble, int member, const std::vector<int>& others) {
+  Status unheard;
+  const auto compare = [&](int one, int other) {
+    const Result<bool> same = HaveSameKeys(ensemble, one, other);
+    if (!same.ok()) unheard = same.status();
+    return same.ok() ? std::optional(*same) : std::nullopt;
+  };
+  std::vector<int> differing;
+  for (const int other : others) {
+    const std::optional<bool> same = compare(member, other);
+    if (same == true) return false;
+    if (same == false) differing.push_back(other);
+  }
+  for (const int one : differing) {
+    const auto is_alike = [&](int other) {
+      return other == one || (other > one && compare(one, other) == true);
+    };
+    if (std::ranges::count_if(differing, is_alike) > ensemble.size() / 2) return true;
+  }
+  UPWELL_TRY(unheard);
+  return false;
+}
+
+std::optional<int> FindOutvoted(const EtcdEnsemble& ensemble, const std::vector<int>& members) {
+  const auto all = ensemble.Control(members, {"endpoint", "hashkv", "-w=json", kTimeToGlance});
+  if (!all.ok()) return {};
+  const std::vector<std::uint64_t> hashes = JsonNumbers(*all, "hash");
+  if (std::ranges::adjacent_find(hashes, std::not_equal_to()) == hashes.end()) return {};
+  for (const int member : members) {
+    std::vector<int> others = members;
+    std::erase(others, member);
+    if (const Result<bool> outvoted = IsOutvoted(ensemble, member, others);
+        outvoted.ok() && *outvoted)
+      return member;
+  }
+  return {};
+}
+
+Result<std::uint64_t> CheckLogOf(const EtcdEnsemble& ensemble, int member,
+                                 const std::string& prefix) {
+  UPWELL_LET(runtime, HostRuntime::Create());
+  UPWELL_LET(log, OpenEtcdLogStore(*runtime, {.endpoints = {ensemble.ClientAddress(member)},
+                                              .prefix = prefix,
+                                              .tls = ensemble.tls()}));
+  return runtime->Run(CheckChain(*log));
+}
+
+}  // namespace upwell

@@ -1,0 +1,25 @@
+// Finds the members of etcd whose data is damaged, or is of another history.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "etcd/ensemble.h"
+
+namespace upwell {
+
+// Whether a majority of all members have the same keys, and `member` has others. A difference from
+// one member blames neither. Fails with kUnavailable if it takes one that does not answer.
+Result<bool> IsOutvoted(const EtcdEnsemble& ensemble, int member, const std::vector<int>& others);
+
+// Gives nothing if there is none, or if it cannot be told now.
+std::optional<int> FindOutvoted(const EtcdEnsemble& ensemble, const std::vector<int>& members);
+
+// Checks one member's copy of Upwell's log against the log's own checksums, and gives its last
+// batch. Fails with kDataLoss if it is damaged.
+Result<std::uint64_t> CheckLogOf(const EtcdEnsemble& ensemble, int member,
+                                 const std::string& prefix);
+
+}  // namespace upwell

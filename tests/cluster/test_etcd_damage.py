@@ -1,0 +1,241 @@
+"""One member of etcd has a flipped bit, or cannot run for a reason that is not its data."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+
+import pytest
+from harness import upwell, wait_until
+from test_deployment import MACHINES
+from test_etcd_limits import give_etcd_a_flag
+from test_etcd_restarts import site, start_all, stop_all  # noqa: F401
+from test_up import ETCD, assert_holds, etcd_identities, write
+
+# Each ends with the byte that flips. The head is stored with its version, and a tag for its value.
+IN_A_BATCH = rb"marker-kelvin"
+IN_THE_HEAD = rb"(?s)upwell/v1/head.{6,12}\*\x14\d{20}"
+
+A_PANIC = (
+    """{"level":"panic","msg":"failed to create WAL","error":"no space left on device"}
+panic: failed to create WAL
+
+goroutine 1 [running]:
+"""
+    + 6 * "main.main()\n\tmain.go:28 +0x17\n"
+)
+
+
+def database(directory):
+    return directory / "member/snap/db"
+
+
+def flip(directory, pattern):
+    """In place, where a running member sees it too."""
+    with open(database(directory), "r+b") as file:
+        stored = file.read()
+        places = [found.end() - 1 for found in re.finditer(pattern, stored)]
+        assert places
+        for place in places:
+            os.pwrite(file.fileno(), bytes([stored[place] ^ 1]), place)
+
+
+def flip_running(cluster, name, pattern):
+    cluster.signal(name, signal.SIGSTOP)  # Or it might move a page in between.
+    flip(cluster.dir / name, pattern)
+    cluster.signal(name, signal.SIGCONT)
+
+
+def mark(client, directories):
+    client.create_array("marked", (1,), "int8", attrs={"units": "marker-kelvin"})
+    for directory in directories:
+        wait_until(lambda: IN_A_BATCH in database(directory).read_bytes())  # noqa: B023
+
+
+def assert_marked(client):
+    assert client["marked"].attrs["units"] == "marker-kelvin"
+
+
+def set_aside(root):
+    return sorted(path.parent.name for path in root.glob("etcd-*/aside-*"))
+
+
+def await_flush(cluster):
+    wait_until(lambda: cluster.run("flush", check=False).returncode == 0)
+
+
+@pytest.mark.parametrize("damaged", ETCD)
+def test_up_replaces_the_member_that_is_outvoted(cluster, damaged):
+    write(cluster, "a")
+    mark(cluster.connect(), [cluster.dir / damaged])
+    cluster.down()
+    flip(cluster.dir / damaged, IN_A_BATCH)
+    cluster.up()
+    assert damaged in set_aside(cluster.dir)
+    cluster.kill(ETCD[ETCD.index(damaged) - 1])
+    await_flush(cluster)
+    assert_marked(cluster.connect())
+    assert_holds(cluster, "a")
+
+
+def test_up_mends_a_damaged_snapshot(make_cluster):
+    cluster = make_cluster(write_window="5s", checkpoint_interval="1s")
+    mark(cluster.connect(), [cluster.dir / "etcd-1"])
+
+    def is_in_a_snapshot():
+        cluster.connect().create_group(f"group-{os.urandom(4).hex()}")
+        return IN_A_BATCH in cluster.etcdctl("get", "--prefix", "upwell/v1/part/")
+
+    wait_until(is_in_a_snapshot, 150)
+    write(cluster, "a")
+    cluster.etcdctl("endpoint", "hashkv")  # It stores what it has buffered.
+    cluster.down()
+    flip(cluster.dir / "etcd-1", IN_A_BATCH)
+    cluster.up()
+    assert "etcd-1" in set_aside(cluster.dir)
+    assert_marked(cluster.connect())
+    assert_holds(cluster, "a")
+
+
+def replaced_since(before, cluster):
+    after = etcd_identities(cluster)
+    return [name for name in ETCD if after[name] != before[name]]
+
+
+def test_a_restart_beside_a_damaged_member_blames_only_that_one(cluster):
+    mark(cluster.connect(), [cluster.dir / "etcd-2"])
+    before = etcd_identities(cluster)
+    cluster.kill("etcd-1")
+    flip_running(cluster, "etcd-2", IN_A_BATCH)
+    cluster.up()
+    assert replaced_since(before, cluster) == ["etcd-2"]
+    cluster.down()
+    cluster.up()
+    assert_marked(cluster.connect())
+
+
+def test_a_damaged_leader_does_not_send_its_database_to_a_new_member(
+    make_cluster, tmp_path, monkeypatch
+):
+    give_etcd_a_flag("--snapshot-count=100", tmp_path, monkeypatch)
+    cluster = make_cluster(write_window="1h")  # The log is not trimmed.
+    client = cluster.connect()
+    mark(client, [cluster.dir / "etcd-1"])
+    marked = client["marked"]
+    for _ in range(5500):  # Each read is an entry, and a leader keeps 5,000 for those that lag.
+        marked[0]
+    before = etcd_identities(cluster)
+    cluster.kill("etcd-3")
+    shutil.rmtree(cluster.dir / "etcd-3")
+    await_flush(cluster)
+    plan = json.loads((cluster.dir / "cluster.json").read_text())
+    second = f"https://127.0.0.1:{plan['etcd'][1]['client_port']}"
+    cluster.etcdctl("--endpoints", second, "move-leader", f"{before['etcd-1']:x}")
+    flip_running(cluster, "etcd-1", IN_A_BATCH)
+    cluster.up()
+    assert replaced_since(before, cluster) == ["etcd-1", "etcd-3"]
+    cluster.down()
+    cluster.up()
+    assert_marked(cluster.connect())
+
+
+def test_nodes_start_beside_a_damaged_member_on_any_machine(site):  # noqa: F811
+    mark(site.connect("writer"), [site.root / f"etcd-{machine}" for machine in MACHINES])
+    for damaged in MACHINES:
+        stop_all(site)
+        flip(site.root / f"etcd-{damaged}", IN_A_BATCH)
+        start_all(site, "etcd")
+        start_all(site, "node")
+        for machine in MACHINES:
+            site.await_etcd(machine)
+        wait_until(lambda: site.run("admin", "flush").returncode == 0)
+        assert_marked(site.connect("reader"))
+        site.stop("etcd", damaged)
+        site.start("etcd", damaged)
+        site.await_etcd(damaged)
+        assert site.run("reader", "status", "--wait=2min").returncode == 0
+        assert f"etcd-{damaged}" in set_aside(site.root)
+
+
+@pytest.mark.parametrize("damaged", ["etcd-1", "etcd-2"])
+def test_a_member_that_is_damaged_while_it_runs_is_named_and_stops_nothing(cluster, damaged):
+    array = cluster.connect().create_array("a", shape=(1,), dtype="int32")
+    port = json.loads((cluster.dir / "cluster.json").read_text())["etcd"][ETCD.index(damaged)]
+    told = f"127.0.0.1:{port['client_port']} has damaged data"
+
+    def damage():
+        """It misses if the newest head is still in the member's buffer."""
+        flip_running(cluster, damaged, IN_THE_HEAD)
+        return told in cluster.run("status", check=False).stdout
+
+    wait_until(damage)
+    for value in range(20):
+        array[0] = value
+        assert cluster.connect()["a"][0] == value
+    assert len(cluster.processes()) == 6
+    cluster.up()
+    assert damaged in set_aside(cluster.dir)
+    wait_until(lambda: cluster.run("status", "--check", check=False).returncode == 0)
+
+
+@pytest.fixture
+def fake_etcd(tmp_path):
+    """An etcd that ends with these words as it starts, and otherwise is the real one."""
+
+    def make(words):
+        program = tmp_path / "bin/etcd"
+        program.parent.mkdir(exist_ok=True)
+        real = shutil.which("etcd")
+        program.write_text(
+            f"#!/bin/sh\n[ \"$1\" = --version ] && exec '{real}' --version\necho '{words}'\nexit 1\n"
+        )
+        program.chmod(0o755)
+        return os.environ | {"PATH": f"{program.parent}:{os.environ['PATH']}"}
+
+    return make
+
+
+@pytest.mark.parametrize("stopped", [["etcd-1"], ETCD])
+def test_an_etcd_that_cannot_run_here_costs_no_member(cluster, fake_etcd, stopped):
+    write(cluster, "a")
+    before = etcd_identities(cluster)
+    cluster.kill(*stopped)
+    for words, advice in [
+        ("invalid downgrade; server version is lower than determined cluster version", "PATH"),
+        (A_PANIC, "no fault of its data"),
+    ]:
+        refused = upwell("up", "--dir", cluster.dir, env=fake_etcd(words), check=False)
+        assert advice in refused.stderr
+        assert "recover" not in refused.stderr
+    cluster.up()
+    assert etcd_identities(cluster) == before
+    assert_holds(cluster, "a")
+
+
+def test_a_port_that_is_taken_costs_no_member(cluster):
+    before = etcd_identities(cluster)
+    cluster.kill("etcd-2")
+    port = json.loads((cluster.dir / "cluster.json").read_text())["etcd"][1]["peer_port"]
+    with socket.create_server(("127.0.0.1", port)):
+        assert "in use" in upwell("up", "--dir", cluster.dir, check=False).stderr
+    cluster.up()
+    assert etcd_identities(cluster) == before
+
+
+def test_a_warning_of_etcdctl_is_not_taken_for_a_value(cluster, tmp_path):
+    program = tmp_path / "bin/etcdctl"
+    program.parent.mkdir()
+    real = shutil.which("etcdctl")
+    program.write_text(f"#!/bin/sh\necho '! a warning' >&2\nexec '{real}' \"$@\"\n")
+    program.chmod(0o755)
+    write(cluster, "a")
+    cluster.kill("etcd-2")
+    upwell(
+        "up",
+        "--dir",
+        cluster.dir,
+        env=os.environ | {"PATH": f"{program.parent}:{os.environ['PATH']}"},
+    )
+    assert_holds(cluster, "a")

@@ -1,0 +1,123 @@
+// One bit flips in the database of a running member of etcd, which keeps no checksum of it.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <fstream>
+#include <sstream>
+
+#include "unit/host/etcd_cluster.h"
+
+namespace upwell {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+
+// A database of under a KiB is read from a copy in memory.
+const std::string kSnapshot = std::string(2000, '-') + "the snapshot";
+const std::vector<std::string> kKeptBatches = {"third batch", "fourth", "last batch"};
+
+class DamagedEtcd : public testing::Test {
+ protected:
+  DamagedEtcd() {
+    std::uint64_t number = 0;
+    for (const char* batch : {"first", "second", "third batch", "fourth", "last batch"}) {
+      ++number;
+      EXPECT_TRUE(Must(Persist(*loop, [&] { return log->Append(number, batch); })));
+    }
+    Must(Persist(*loop, [&] { return log->Trim({2, kSnapshot}); }));
+  }
+
+  std::unique_ptr<LogStore> Open() { return Must(OpenEtcdLogStore(*loop, cluster.options())); }
+
+  std::string DatabaseOf(int member) const {
+    std::ostringstream bytes;
+    bytes << std::ifstream(cluster.DatabasePath(member)).rdbuf();
+    return bytes.str();
+  }
+
+  bool HasTheWholeLog(int member) {
+    const auto own =
+        Must(OpenEtcdLogStore(*loop, {.endpoints = {cluster.options().endpoints[member]}}));
+    const auto batches = Must(Persist(*loop, [&] { return own->Read(3); }));
+    return batches == kKeptBatches && Persist(*loop, [&] { return own->ReadSnapshot(); }).ok();
+  }
+
+  // Flips the last bit of `text`, wherever the member has stored it. It may still have that in a
+  // buffer, so this goes on until the damage shows.
+  void Flip(int member, const std::string& text) {
+    do {
+      cluster.Signal(member, SIGSTOP);
+      const std::string bytes = DatabaseOf(member);
+      std::fstream file(cluster.DatabasePath(member), std::ios::in | std::ios::out);
+      for (std::size_t at = 0; (at = bytes.find(text, at)) != std::string::npos; ++at)
+        file.seekp(static_cast<std::streamoff>(at + text.size() - 1))
+            .put(static_cast<char>(text.back() ^ 1));
+      file.close();
+      cluster.Signal(member, SIGCONT);
+    } while (HasTheWholeLog(member));
+  }
+
+  void ExpectTheWholeLog(LogStore& store) {
+    EXPECT_EQ(Must(Persist(*loop, [&] { return store.Barrier(); })), 5);
+    EXPECT_THAT(Must(Persist(*loop, [&] { return store.ReadSnapshot(); })),
+                FieldsAre(2, kSnapshot));
+    EXPECT_THAT(Must(Persist(*loop, [&] { return store.Read(3); })), kKeptBatches);
+  }
+
+  const TestLoop loop;
+  EtcdCluster cluster{*loop, 3, false};
+  const std::unique_ptr<LogStore> log = Open();
+};
+
+// The head's version and its value, as etcd stores them. It becomes 4.
+const std::string kHeadOfFive = "\x05*\x14" + fmt::format("{:020}", 5);
+
+class DamagedEtcdValue : public DamagedEtcd,
+                         public testing::WithParamInterface<std::tuple<int, std::string>> {};
+
+TEST_P(DamagedEtcdValue, IsOutvoted) {
+  const auto& [member, text] = GetParam();
+  Flip(member, text);
+  ExpectTheWholeLog(*log);
+  ExpectTheWholeLog(*Open());
+  EXPECT_FALSE(Must(Persist(*loop, [&] { return log->Append(5, "late"); })));
+  Must(Persist(*loop, [&] { return log->Append(6, "next"); }));
+  EXPECT_EQ(Must(Persist(*loop, [&] { return log->Barrier(); })), 6);
+  EXPECT_THAT(Must(Persist(*loop, [&] { return log->Read(5); })),
+              ElementsAre("last batch", "next"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Places, DamagedEtcdValue,
+                         testing::Combine(testing::Values(0, 1),
+                                          testing::Values("the snapshot", "last batch",
+                                                          "small/00000000000000000003",
+                                                          kHeadOfFive)));
+
+TEST_F(DamagedEtcd, AnAppendThatOnlyTheDamagedMemberTakesIsNotAcknowledged) {
+  Flip(0, kHeadOfFive);
+  const auto late = Open();
+  EXPECT_FALSE(Must(Persist(*loop, [&] { return late->Append(5, "late"); })));
+  ExpectTheWholeLog(*late);
+  EXPECT_THAT(loop->Run(log->FindDamagedMembers()), ElementsAre(cluster.options().endpoints[0]));
+}
+
+TEST_F(DamagedEtcd, TheChecksumFindsTheOneSoundSnapshot) {
+  for (const int member : {0, 1}) Flip(member, "the snapshot");
+  ExpectTheWholeLog(*Open());
+  Flip(2, "the snapshot");
+  EXPECT_EQ(Persist(*loop, [&] { return log->ReadSnapshot(); }).code(), Code::kDataLoss);
+}
+
+TEST_F(DamagedEtcd, OneAgainstOneIsNoAnswer) {
+  Flip(0, "last batch");
+  cluster.Kill(2);
+  Must(Persist(*loop, [&] { return log->Barrier(); }));
+  EXPECT_EQ(loop->Run(log->Read(3)).code(), Code::kUnavailable);
+  cluster.Start(2);
+  ExpectTheWholeLog(*log);
+}
+
+}  // namespace
+}  // namespace upwell
