@@ -39,7 +39,7 @@ bool HasTheObject(const S3Request& request, const AwsResponse& response) {
   if (response.status == kHttpRangePastEnd) return FieldOf(response, "Code") == "InvalidRange";
   const std::int64_t size = std::ssize(response.body);
   const std::string& sent = response.content_range;  // "bytes FIRST-LAST/SIZE"
-  if (response.status != kHttpPartial || size == 0) return false;
+  if (response.status != kHttpPartial) return false;
   if (sent.starts_with("bytes " + request.range + "/")) return true;
   std::int64_t whole = 0;
   if (!absl::SimpleAtoi(sent.substr(sent.find('/') + 1), &whole)) return false;
