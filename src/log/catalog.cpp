@@ -3,10 +3,10 @@
 #include "base/status.h"
 #include "grid/spec.h"
 #include "log/catalog_rules.h"
+#include "log/declarations.h"
 #include "log/encoding.h"
 #include "log/references.h"
 #include "log/users.h"
-#include "log/windows.h"
 
 namespace upwell {
 
@@ -23,6 +23,11 @@ void AddTo(PersistentMap<Key, std::int64_t>& counts, Key key, std::int64_t chang
   const std::int64_t* before = counts.Get(key);
   const std::int64_t count = (before == nullptr ? 0 : *before) + change;
   count == 0 ? counts.Erase(key) : counts.Set(std::move(key), count);
+}
+
+bool HasOldRetention(const Attributes& group) {
+  return (group.contains(kRetainedCyclesKey) && !group.contains(kCyclesKey)) ||
+         (group.contains(kSharedWindowKey) && group.contains(kInferredMembersKey));
 }
 
 int DepthOf(const std::string& name) {
@@ -190,13 +195,13 @@ void Catalog::PutGroup(const std::string& name, std::shared_ptr<const Attributes
     charge_bytes_ -= ChargeFor(name, **old);
     digest_ -= DigestOf(name, **old);
     if (const std::uint64_t id = GroupIdIn(**old); id != 0) group_names_.Erase(id);
-    if ((*old)->contains(kDueCyclesKey)) with_due_cycles_.Erase(name);
+    if (HasOldRetention(**old)) with_old_retention_.Erase(name);
   }
   if (!attributes) return groups.Erase(name);
   charge_bytes_ += ChargeFor(name, *attributes);
   digest_ += DigestOf(name, *attributes);
   if (const std::uint64_t id = GroupIdIn(*attributes); id != 0) group_names_.Set(id, name);
-  if (attributes->contains(kDueCyclesKey)) with_due_cycles_.Set(name, true);
+  if (HasOldRetention(*attributes)) with_old_retention_.Set(name, true);
   groups.Set(name, std::move(attributes));
 }
 
