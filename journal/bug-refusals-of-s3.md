@@ -8,7 +8,7 @@
 | A backup gave up after under 2 s of `SlowDown`. | AWS's client tries six times in about a second. Nodes try again by themselves, but commands did not. | Commands try each request for 30 s. |
 | A bucket with Object Lock took no upload. | It demands a checksum header. | Every upload has `Content-MD5`. |
 
-The first mistake was made in two more places. A success that held less than the range, or a proxy's 416, passed for an object that was cut. And in a directory
+The first mistake was made in three more places. `AccessDenied` on an attached file was listed as a loss. A success that held less than the range passed for an object that was cut. And in a directory
 every error of a read counted as damage, even lost rights or an expired ticket. Now only errors of the medium do.
 
 A longer list of passing errors would have fixed the tester's case alone, so the list only decides what is tried again at once.

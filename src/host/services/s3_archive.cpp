@@ -49,18 +49,12 @@ Bytes CompletionOf(const std::vector<std::string>& etags) {
   return Bytes::Copy(text.view());
 }
 
-// A refusal of the nodes' key must not pass for a lack of the user's rights.
-Status AsArchiveFailure(const Status& status) {
-  return status.code() == Code::kPermissionDenied ? Status(Code::kIoError, status.message())
-                                                  : status;
-}
-
-// From a read, kIoError would count as damage. But S3 has no bad sectors: throttling, a key that
-// has expired or an answer that we do not know says nothing about the object.
+// From a read, kIoError counts as damage. But S3 has no bad sectors: throttling, a key that has
+// expired or an answer that we do not know says nothing about the object. Cold storage does.
 Status AsReadFailure(const Status& status) {
-  const bool is_about_object =
-      status.code() == Code::kNotFound || status.message().ends_with(kInColdStorage);
-  return status.ok() || is_about_object ? status : Status(Code::kUnavailable, status.message());
+  if (status.ok() || status.code() == Code::kNotFound) return status;
+  return {status.code() == Code::kPermissionDenied ? Code::kIoError : Code::kUnavailable,
+          status.message()};
 }
 
 // An object that will expire does not count as stored, since it may be the only copy by then.
@@ -124,9 +118,8 @@ class S3Archive final : public Archive {
     int pages = 0;
     for (S3Listing listing(runtime_, *bucket_, {{"delimiter", "/"}, {"prefix", prefix_ + folder}});
          !listing.done(); ++pages) {
-      const auto page = co_await listing.Next();
-      UPWELL_CO_TRY(AsArchiveFailure(page.status()));
-      for (const S3Listing::Object& object : page->objects)
+      UPWELL_CO_LET(page, co_await listing.Next());
+      for (const S3Listing::Object& object : page.objects)
         objects.push_back({object.key.substr(prefix_.size()), object.size_bytes, pages});
     }
     std::ranges::sort(objects, {}, &ObjectEntry::name);
@@ -163,9 +156,7 @@ class S3Archive final : public Archive {
   }
 
   Task<Result<AwsResponse>> Send(S3Request request) {
-    auto response = co_await AskS3(runtime_, *bucket_, std::move(request));
-    UPWELL_CO_TRY(AsArchiveFailure(response.status()));
-    co_return response;
+    return AskS3(runtime_, *bucket_, std::move(request));
   }
 
   HostRuntime& runtime_;

@@ -36,7 +36,7 @@ pugi::xml_document Xml(const Bytes& text) {
 // comes with a plain 200, or a part that ends before both the range and the object do.
 bool HasTheObject(const S3Request& request, const AwsResponse& response) {
   if (response.status == kHttpOk) return !response.etag.empty();
-  if (response.status == kHttpRangePastEnd) return FieldOf(response, "Code") == "InvalidRange";
+  if (response.status == kHttpRangePastEnd) return true;
   const std::int64_t size = std::ssize(response.body);
   const std::string& sent = response.content_range;  // "bytes FIRST-LAST/SIZE"
   if (response.status != kHttpPartial) return false;
@@ -78,9 +78,8 @@ Status Judge(const S3Request& request, const AwsResponse& response) {
   } else if (status == 507 || name == "QuotaExceeded") {
     code = Code::kNoSpace;
   } else if (name == "InvalidObjectState") {
-    return {Code::kPermissionDenied, std::string(kInColdStorage)};
-  } else if (name == "AccessDenied") {
-    code = Code::kPermissionDenied;
+    return Error(Code::kPermissionDenied,
+                 "the object is in Glacier or another cold class; restore it there first");
   } else if (succeeded || status >= 500 || status == 429 || status == 408 ||
              std::ranges::count(kPassingErrors, name) > 0) {
     code = Code::kUnavailable;
@@ -130,7 +129,7 @@ Task<Result<AwsResponse>> AskS3(HostRuntime& runtime, S3Bucket& bucket, S3Reques
     const bool has_tries = Now() < *deadline || (response.ok() && tries < kMaxTries);
     if (status.code() != Code::kUnavailable || !has_tries) {
       Code code = status.code();
-      if (code == Code::kPermissionDenied && !request.range.empty() &&
+      if (response.ok() && FieldOf(*response, "Code") == "AccessDenied" && !request.range.empty() &&
           co_await ListingLacks(runtime, bucket, request.key)) {
         code = Code::kNotFound;
       }

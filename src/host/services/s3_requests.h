@@ -13,17 +13,14 @@ namespace upwell {
 inline constexpr std::string_view kS3Scheme = "s3://";
 inline constexpr long kHttpOk = 200;
 inline constexpr long kHttpRangePastEnd = 416;
-// How the message of a kPermissionDenied ends if it is about the object, and not about the key.
-inline constexpr std::string_view kInColdStorage =
-    "the object is in Glacier or another cold class; restore it there first";
 
 // As `S3Bucket::Open`, for a name that a user typed.
 Result<std::unique_ptr<S3Bucket>> OpenNamedBucket(HostRuntime& runtime, const std::string& name,
                                                   Duration patience = 0ns);
 
 // Gives only a success, or `kHttpRangePastEnd`. Fails with kNotFound only if S3 itself says that
-// the object is missing, with kPermissionDenied if it will go on refusing until someone acts, and
-// otherwise with kNoSpace, kIoError or kUnavailable.
+// the object is missing, with kPermissionDenied only if it is in cold storage, and
+// otherwise with kNoSpace, kIoError or kUnavailable. A key that is refused gives kIoError.
 Task<Result<AwsResponse>> AskS3(HostRuntime& runtime, S3Bucket& bucket, S3Request request);
 
 Status MalformedAnswer(const S3Bucket& bucket);

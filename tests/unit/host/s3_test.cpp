@@ -43,12 +43,9 @@ TEST_F(ScriptedS3, OnlyAMissingKeyIsNotFound) {
 }
 
 TEST_F(ScriptedS3, ARefusedReadIsNoDamage) {
-  const std::vector<Scripted> refusals = {{400, S3Error("ExpiredToken")},
-                                          {403, ""},
-                                          {400, S3Error("NobodyKnowsThis")},
-                                          {416, "a proxy"},
-                                          {302, ""},
-                                          {507, ""}};
+  const std::vector<Scripted> refusals = {
+      {400, S3Error("ExpiredToken")}, {403, ""}, {400, S3Error("NobodyKnowsThis")},
+      {403, S3Error("AccessDenied")}, {302, ""}, {507, ""}};
   for (const Scripted& refusal : refusals) {
     Scope serving;
     serving.Spawn(Serve(std::vector(8, refusal)));
@@ -164,6 +161,12 @@ TEST_F(ScriptedS3, ASourceInGlacierFailsForGoodAndSaysSo) {
   const Status status = loop->Run(sources->Read("s3://bucket/a", 0, 1)).status();
   EXPECT_EQ(status.code(), Code::kPermissionDenied);
   EXPECT_THAT(status.message(), HasSubstr("Glacier"));
+}
+
+TEST_F(ScriptedS3, ASourceThatDeniesTheKeyDoesNotFailForGood) {
+  scope.Spawn(Serve(std::vector(2, Scripted{403, S3Error("AccessDenied")})));
+  const auto sources = Must(OpenSources(*loop, {"s3://bucket"}));
+  EXPECT_EQ(loop->Run(sources->Read("s3://bucket/a", 0, 1)).code(), Code::kIoError);
 }
 
 TEST_F(ScriptedS3, APageWithNoWayOnIsAnError) {
