@@ -187,10 +187,8 @@ def fake_etcd(tmp_path):
     def make(words):
         program = tmp_path / "bin/etcd"
         program.parent.mkdir(exist_ok=True)
-        real = shutil.which("etcd")
-        program.write_text(
-            f"#!/bin/sh\n[ \"$1\" = --version ] && exec '{real}' --version\necho '{words}'\nexit 1\n"
-        )
+        version = f"[ \"$1\" = --version ] && exec '{shutil.which('etcd')}' --version"
+        program.write_text(f"#!/bin/sh\n{version}\necho '{words}'\nexit 1\n")
         program.chmod(0o755)
         return os.environ | {"PATH": f"{program.parent}:{os.environ['PATH']}"}
 
