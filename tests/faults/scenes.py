@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+import numpy.ma  # `np.unique` would import it late, which fails if two threads do so at once.
 import sources
 
 import upwell
