@@ -114,7 +114,8 @@ def declare_steps(draft: Draft, contents: Contents, dim: str, given: Collection[
     paths = set(map(parent_of, given))
     for path, group in contents.walk():
         if path in paths and dim != "time" and group.is_undeclared():
-            draft.edits.set_steps(group.ref, dim)
+            # As an attribute, which a cluster takes during its upgrade too.
+            draft.edits.set_attributes(0, group.ref, {_native.STEPS_KEY: dim}, [])
 
 
 def _may_lack_labels(spec: _native.ArraySpec) -> bool:
