@@ -13,7 +13,7 @@ it, so a bookmark with an earlier batch counts as a copy. No crash can make an o
 **Tried.** At first a node's first run left the file too. That is needless, as no earlier run's stamp matches a new file. It also shifted every
 simulated story, and `Holders.ACrowdThatFollowsTheSteps*` then copied 772 bytes against a limit of 768. That story has little margin, and is unchanged.
 
-**Left.** A copy of a running node that is written back with no restart in between still passes, as does a snapshot of the disk. That is the README's known issue.
+**Left.** A copy of a running node that is written back with no restart in between still passes, as does a snapshot of the disk. That is beyond the promises.
 
 **Cost.** One empty file for each node.
 

@@ -18,4 +18,4 @@ that has expelled most of the nodes. The first fix lacked the latter, and a comm
 
 **What remains.** Such a node serves until its later check if the archive is away or its clock was stopped. It never learns of it if the lost part of the log
 is too short to hold a pulse, which comes every 2 s. Until then it sees just what the last survivor of a cluster sees, and that one must serve reads.
-`test_a_node_that_wakes_on_an_old_log_serves_nothing_while_the_archive_is_away` shows the first case, and is expected to fail.
+That is beyond the promises, and docs/recovery.md describes it.

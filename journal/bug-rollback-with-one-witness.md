@@ -26,7 +26,7 @@ absent, even of one rack, the others wait for `trust_log_through`. So do the nod
 
 **What remains.** Snapshots of whole disks put back etcd and all machines but one, and the archive is away or goes back too. What is left is,
 bit for bit, what a power cut leaves that took that machine, and the cluster must go on after that. Nor can an old log name nodes that joined later.
-`test_no_node_serves_snapshots_of_all_disks_but_one` shows it, and is expected to fail.
+That is beyond the promises, and docs/recovery.md describes it.
 
 A later tester, also a model, showed the same with plain copies of directories that 0.3.0 had run. Their bookmarks hold no inode, so nothing tells them from originals.
-Doubting all such bookmarks would make an upgrade from a full stop wait for every machine and the archive. That fix is left to try, and that case has no test of its own.
+Doubting all such bookmarks would make an upgrade from a full stop wait for every machine and the archive. That case is beyond the promises too.

@@ -76,7 +76,7 @@ struct Listing {
   // at which one of the names, or a coordinate's, meant something else. In a snapshot, it goes by
   // the snapshot's name. Names that begin with a dot do not count.
   std::uint64_t reused_at = 0;
-  // A group keeps its id for life, and no other gets it. Zero until all nodes run 0.4.0.
+  // A group keeps its id for life, and no other gets it.
   std::map<std::string, std::uint64_t> group_ids = {};
   std::string name = {};  // Of the array or group that was listed.
   // Every call and edit that takes a name takes this too, or a path below it. It stands for that

@@ -242,9 +242,6 @@ class Cluster {
   Result<Snapshot> OpenSnapshot(const std::string& name) const;
   Result<std::vector<SnapshotInfo>> ListSnapshots() const;
 
-  // Whether listings keep `reused_at`, which they do once every node runs 0.4.0.
-  Result<bool> NotesReusedNames() const;
-
   // These four take as long as they need, while the cluster answers. `progress` may be empty.
   using Progress = std::function<void(std::int64_t shards_left)>;
   Status Flush(const Progress& progress = {}) const;

@@ -74,7 +74,6 @@ void BindCluster(nb::module_& module) {
       .def("take_snapshot", Blocking(&Cluster::TakeSnapshot))
       .def("open_snapshot", Blocking(&Cluster::OpenSnapshot))
       .def("list_snapshots", Blocking(&Cluster::ListSnapshots))
-      .def("notes_reused_names", Blocking(&Cluster::NotesReusedNames))
       .def("flush", [](const Cluster& cluster) { Block([&] { return cluster.Flush(); }); })
       .def("evict", Blocking(&Cluster::Evict));
 }

@@ -37,7 +37,7 @@ class Contents:
     arrays: dict[str, _native.ArrayInfo]  # By the last part of their names.
     groups: dict[str, "Contents"]
     lone: bool = False  # Whether `name` is an array, shown as a group that holds only it.
-    id: int = 0  # Of the group or the lone array. Zero for a group until all nodes run 0.4.0.
+    id: int = 0  # Of the group or the lone array.
     reused_at: int = 0  # As in a listing, and for all that was fetched with it.
 
     @property

@@ -194,10 +194,6 @@ RankPart Cluster::JoinRun(RankPart part) const {
   return part;
 }
 
-Result<bool> Cluster::NotesReusedNames() const {
-  return state_->Run([](Client& client) { return HasLevel(client, Level::kRelease04); });
-}
-
 Status Cluster::Flush(const Progress& progress) const {
   pb::AdminRequest request;
   request.set_flush(true);
@@ -205,12 +201,6 @@ Status Cluster::Flush(const Progress& progress) const {
 }
 
 Status Cluster::SetClosed(bool closed, const Progress& progress) const {
-  // An older committer would only flush.
-  UPWELL_LET(known,
-             state_->Run([](Client& client) { return HasLevel(client, Level::kRelease04); }));
-  if (closed && !known)
-    return {Code::kUnavailable,
-            "the cluster can be closed only once all of its nodes are upgraded"};
   pb::AdminRequest request;
   request.set_closed(closed);
   return AdministerToEnd(*state_, request, progress);

@@ -157,7 +157,7 @@ const std::string& Catalog::LatestName(std::uint64_t id, const std::string& seen
   if (const auto* array = arrays.Get(ArrayId{id})) return (*array)->spec.name;
   if (const std::string* group = group_names_.Get(id)) return *group;
   const std::string* last = history_.LastNameOf(id);
-  return last != nullptr ? *last : seen;
+  return last != nullptr ? *last : seen;  // NOLINT(bugprone-return-const-ref-from-parameter)
 }
 
 void Catalog::Preserve(const std::string& name, Version version) {

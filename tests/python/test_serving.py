@@ -3,7 +3,6 @@
 import json
 import threading
 from pathlib import Path
-from unittest.mock import Mock
 from urllib.parse import quote
 
 import netCDF4
@@ -16,7 +15,6 @@ from served import needs, serving, tool
 from xarray.testing import assert_equal, assert_identical
 
 import upwell
-from upwell._serving import callers
 
 SAMPLES = sorted((Path(__file__).resolve().parents[3] / "shared/data/netcdf").glob("*.nc"))
 TEXT = 'say "hi" \\ ; } {\n%41 <b>é😀'
@@ -148,12 +146,6 @@ def test_characters_and_repeated_dimensions_are_served_as_exported(server, store
     upwell.import_files([tmp_path / "in.nc"], store, name)
     with pytest.warns(UserWarning, match="Duplicate dimension"):
         assert_served_as_exported(server, store[name], tmp_path)
-
-
-def test_nothing_is_served_until_the_cluster_notes_reused_names():
-    old_cluster = Mock(**{"connect.return_value.notes_reused_names.return_value": False})
-    with pytest.raises(upwell.Unavailable, match=r"needs 0\.4\.0 on every node"):
-        callers.session_for(old_cluster, "token")
 
 
 def test_a_dataset_without_steps_opens_and_grows(server, store, name):

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from upwell._array import Array
 from upwell._session import Endpoint, Session
-from upwell.errors import NotFound, PermissionDenied, Unavailable
+from upwell.errors import NotFound, PermissionDenied
 
 T = TypeVar("T")
 
@@ -32,8 +32,6 @@ def session_for(endpoint: Endpoint, token: str) -> Session:
         client = endpoint.connect(token)
     except PermissionDenied as error:
         raise UnknownCaller("the cluster does not know this token, or it was revoked") from error
-    if not client.notes_reused_names():  # So an address could come to show another dataset.
-        raise Unavailable("this server needs 0.4.0 on every node; until then, use 0.3.0's")
     return Session(endpoint, client, read_only=True)
 
 

@@ -201,8 +201,7 @@ Task<Result<NodeExit>> Membership::Run(Future<bool> stop) {
       co_return NodeExit::kDrained;
     }
     const bool too_soon =
-        options_.joins_later && (log_.state().level < Level::kRelease03 ||
-                                 log_.state().shards.front().home_owner == NodeId{});
+        options_.joins_later && log_.state().shards.front().home_owner == NodeId{};
     if (!log_.InGoodStanding() && !too_soon) co_await Register();
     co_await stop.Wait(Now() + options_.upkeep_period / 10);
   }

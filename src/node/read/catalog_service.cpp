@@ -39,8 +39,7 @@ void EncodeMap(const LogState& state, bool leases, pb::ClusterMap& map) {
     out->set_address(node.registration.address());
     out->set_state(StateOf(state, node));
     out->set_machine(node.registration.machine());
-    if (Level{node.registration.level()} >= Level::kRelease04)
-      out->set_pause_group(groups.numbers[id]);
+    out->set_pause_group(groups.numbers[id]);
     out->set_quarantine(node.quarantine);
     out->set_boot_id(node.registration.boot_id());
     out->set_rack(node.registration.rack());

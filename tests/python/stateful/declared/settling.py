@@ -48,7 +48,9 @@ def _admit_variable(now, path):
         replaced = before.arrays[path]
         window = replaced.window if array.window is None else array.window
         now.change(path, late=replaced.late, window=window)
-    elif holder not in now.restored and not (origin and before.holder(origin) == now.origin(holder)):
+    elif holder not in now.restored and not (
+        origin and before.holder(origin) == now.origin(holder)
+    ):
         run = [one for one in now.run(holder, array.dim) if one not in now.former]
         run += before.run(holder, array.dim) if holder not in now.former else ()
         others = [before.arrays[one] for one in run if not before.arrays[one].is_label]
