@@ -123,12 +123,6 @@ class Contents:
         except (NotFound, InvalidArgument):
             return _native.declarations_in(self.attributes).steps or None
 
-    def groups_sharing(self, dim: str, path: str = "") -> set[str]:
-        """The paths of this group, which is at `path`, and of those in its run."""
-        runs = _native.GroupSteps.along(self.listing(), dim).runs
-        groups = {parent_of(self.path_of(i)) for r in runs if r.name == self.name for i in r.arrays}
-        return {join(path, group) if group else path for group in groups}
-
     def is_undeclared(self) -> bool:
         """Whether it has neither named the dimension of its steps, nor has a `time`."""
         if self.lone or any(map(self.attributes.get, (_native.STEPS_KEY, _native.ORDER_KEY))):

@@ -34,20 +34,51 @@ def withdrawn_steps(root: Contents) -> dict[str, Withdrawn]:
     return found
 
 
+def _variables(group: Contents) -> list[_native.ArrayInfo]:
+    return [info for n, info in group.arrays.items() if dims_of(info.spec) not in ((), (n,))]
+
+
+def _unknown_steps(group: Contents, why: str) -> InvalidArgument:
+    return InvalidArgument(
+        f"{group.name!r} has no 'time', and {why}, so it is not known which steps to show; name "
+        "their dimension with set_steps, or with steps= when the group is made"
+    )
+
+
 def _ordering_dims(group: Contents, above: str | None) -> set[str]:
     """For a group that has no steps of its own to go by. `above` has those of a group above it."""
     if above in group.sizes():
         return {str(above)}
-    variables = [i for n, i in group.arrays.items() if dims_of(i.spec) not in ((), (n,))]
+    variables = _variables(group)
     begun = {info.spec.order for info in variables if info.published or info.withdrawn}
     idle = [info.spec for info in variables if info.spec.order not in begun]
     if idle and above is None:
-        raise InvalidArgument(
-            f"{idle[0].name!r} has published nothing, and {group.name!r} has no 'time', so it is "
-            "not known which steps to show; name their dimension with set_steps, or with steps= "
-            "when the group is made"
-        )
+        raise _unknown_steps(group, f"{idle[0].name!r} has published nothing")
     return begun
+
+
+def _is_published_whole(info: _native.ArrayInfo) -> bool:
+    return sum(run.stop - run.start for run in info.published) == info.spec.shape[info.order_dim]
+
+
+def only_dim(group: Contents, *, published: bool) -> str | None:
+    """For a reader that can leave out steps along one dimension, which is refused if that will not
+    do. It goes by the arrays directly in the group. None if all their steps show."""
+    dims = _restarted_dims(group)
+    if published and (own := group.steps_dim()):
+        dims.add(own)
+    elif published:
+        orders = {info.spec.order for info in _variables(group)}
+        if len(orders) <= 1:
+            dims |= orders
+        elif not all(map(_is_published_whole, _variables(group))):
+            raise _unknown_steps(group, f"its arrays are ordered by {sorted(orders)}")
+    if len(dims) > 1:
+        raise InvalidArgument(
+            f"{group.name!r} has steps to leave out along each of {sorted(dims)}, which an "
+            "address cannot do; export it, or give each dimension a group of its own"
+        )
+    return min(dims, default=None)
 
 
 def published_runs(root: Contents) -> dict[str, dict[str, _native.GroupSteps]]:

@@ -669,7 +669,7 @@ def test_published_steps_keep_their_indices(server, forecast):
 
 @pytest.fixture
 def rolling(store, name):
-    group = store.create_group(name)
+    group = store.create_group(name, steps="t")
     group.create_array("t", 0, "i4", dims="t", attrs={"units": "days since 2030-01-01"})
     group.create_array("sst", (0, 3000), "f4", dims=("t", "x"))
     group.retain(4)
@@ -761,3 +761,47 @@ def test_bad_requests_get_messages(server, ocean):
     ):
         assert server.get(path)[0] == 404
     assert server.get(f"/zarr/{name}/c/0/0/0", "PUT")[0] == 405
+
+
+def test_a_group_that_has_declared_nothing_serves_no_unpublished_step(server, store, name):
+    def shape():
+        return server.zarr(f"/published/zarr/{name}")["run/sst"].shape
+
+    sst = store.create_array(f"{name}/run/sst", (3, 4), "f4", dims=("step", "x"))
+    assert shape() == (0, 4)
+    sst.publish(0)
+    assert shape() == (1, 4)
+    store.create_array(f"{name}/run/mask", (5, 4), "i1", dims=("y", "x"))
+    status, body = server.get(f"/published/zarr/{name}/zarr.json")
+    assert status == 400 and b"set_steps" in body
+    store[f"{name}/run"].set_steps("step")
+    assert shape() == (1, 4)
+
+
+def test_steps_that_are_withdrawn_along_two_dimensions_are_not_served(server, store, name):
+    for dim in ("time", "day"):
+        array = store.create_array(f"{name}/by_{dim}", 0, "f4", dims=dim)
+        array.append([1, 2])
+        array.unpublish(1)
+    for path in (f"/zarr/{name}/zarr.json", f"/published/dap/{name}.dds"):
+        status, body = server.get(path)
+        assert status == 400 and b"'day', 'time'" in body
+
+
+def test_each_run_is_served_with_its_own_steps_and_without_declarations(server, store, name):
+    top = store.create_group(name, steps="time")
+    top.set_members("m*")
+    top.set_cycles("m%n")
+    for path in ("", "m0/", "normals/"):
+        top.create_array(f"{path}time", 3, "i4", dims="time")[:] = range(3)
+    published = {"sst": 3, "nest/sst": 2, "m0/sst": 1, "normals/sst": 3}
+    for path in published:
+        top.create_array(path, 3, "f4", dims="time")[:] = 1
+    for path, steps in published.items():
+        for step in range(steps):
+            top[path].publish(step)
+    tree = server.zarr(f"/published/zarr/{name}")
+    assert [tree[f"{at}sst"].shape[0] for at in ("", "nest/", "m0/", "normals/")] == [2, 2, 1, 3]
+    for path in (f"/zarr/{name}/zarr.json", f"/dap/{name}.das"):
+        status, body = server.get(path)
+        assert status == 200 and b"upwell:" not in body

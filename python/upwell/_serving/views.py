@@ -10,11 +10,12 @@ from numpy.typing import NDArray
 from upwell import _native
 from upwell._catalog import Contents
 from upwell._files.gathering import with_coordinates
+from upwell._runs import only_dim, runs_along
 from upwell._serving.addresses import Address
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._steps import blank, stale_steps
-from upwell.errors import Dropped, NotFound, OutOfRange
+from upwell.errors import Dropped, OutOfRange
 
 PLAIN_TEXT = "text/plain; charset=utf-8"
 
@@ -52,50 +53,35 @@ class Steps:
     @classmethod
     def of(cls, group: Contents, address: Address) -> "Steps":
         """Goes by the arrays directly in `group`."""
-        restarted = [info.spec.order for info in group.arrays.values() if info.withdrawn]
-        if not (address.published or restarted):
-            return cls()
-        return cls._along(
-            replace(group, groups={}), "" if address.published else restarted[0], address
-        )
+        own = replace(group, groups={})
+        dim = only_dim(own, published=address.published)
+        run = runs_along(own, dim).get("") if dim else None
+        return cls._of_run(own, run, address) if run and run.has_steps else cls()
 
     @classmethod
     def in_tree(cls, top: Contents, address: Address) -> dict[str, "Steps"]:
-        """For each group, by its relative path. Groups that share their steps with one above them
-        show the same, or they would not open as a tree."""
-        groups = dict(top.walk())
-        found = {path: cls.of(group, address) for path, group in groups.items()}
-        settled: set[str] = set()
-        for path, group in groups.items():
-            if path in settled or not group.groups:
-                continue
-            infos = (info for _, inner in group.walk() for info in inner.arrays.values())
-            restarted = [
-                i.spec.order for i in infos if i.withdrawn and i.spec.order in group.sizes()
-            ]
-            if (dim := found[path].dim or next(iter(restarted), None)) is None:
-                continue
-            shared = cls._along(group, dim, address)
-            for inner in group.groups_sharing(dim, path):
+        """For each group, by its relative path. Groups that share a run show the same steps, or
+        they would not open as a tree."""
+        found = {path: cls.of(group, address) for path, group in top.walk()}
+        groups = {group.name: group for _, group in top.walk()}
+        for dim in sorted({steps.dim for steps in found.values() if steps.dim}):
+            runs = runs_along(top, dim)
+            judged = {run.name: run for path, run in runs.items() if found[path].dim == dim}
+            shared = {name: cls._of_run(groups[name], run, address) for name, run in judged.items()}
+            for path, run in runs.items():
                 # Its own dimension and labels decide the chunks, which every client must agree on.
-                if (own := found[inner]).dim in (dim, None):
-                    found[inner] = replace(own, shown=shared.shown) if own.dim else shared
-                    settled.add(inner)
+                if (whole := shared.get(run.name)) and (own := found[path]).dim in (dim, None):
+                    found[path] = replace(own, shown=whole.shown) if own.dim else whole
         return found
 
     @classmethod
-    def _along(cls, group: Contents, dim: str, address: Address) -> "Steps":
-        listing = group.listing()
-        try:
-            steps = _native.GroupSteps.of(listing, dim)
-        except NotFound:
-            return cls()
+    def _of_run(cls, holder: Contents, steps: _native.GroupSteps, address: Address) -> "Steps":
         if address.published:
             shown = [range(run.start, run.stop) for run in steps.published]
         else:
             edges = [0, *(at for run in steps.withdrawn for at in (run.start, run.stop))]
             shown = [*filter(None, map(range, edges[::2], [*edges[1::2], steps.length]))]
-        labels = frozenset(_native.labels_of(listing, steps.dim))
+        labels = frozenset(_native.labels_of(holder.listing(), steps.dim))
         first_kept = max((run.start for run in steps.readable), default=0)
         return cls(steps.dim, tuple(shown), labels, address.first or 0, first_kept)
 
