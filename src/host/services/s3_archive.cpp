@@ -49,10 +49,12 @@ Bytes CompletionOf(const std::vector<std::string>& etags) {
   return Bytes::Copy(text.view());
 }
 
-// A refusal of the nodes' key must not pass for a lack of the user's rights.
-Status AsArchiveFailure(const Status& status) {
-  return status.code() == Code::kPermissionDenied ? Status(Code::kIoError, status.message())
-                                                  : status;
+// From a read, kIoError counts as damage. But S3 has no bad sectors: throttling, a key that has
+// expired or an answer that we do not know says nothing about the object. Cold storage does.
+Status AsReadFailure(const Status& status) {
+  if (status.ok() || status.code() == Code::kNotFound) return status;
+  return {status.code() == Code::kPermissionDenied ? Code::kIoError : Code::kUnavailable,
+          status.message()};
 }
 
 // An object that will expire does not count as stored, since it may be the only copy by then.
@@ -100,8 +102,10 @@ class S3Archive final : public Archive {
 
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override {
     const std::int64_t last = offset + std::clamp<std::int64_t>(size, 1, INT64_MAX - offset) - 1;
-    UPWELL_CO_LET(response, co_await Send({.key = prefix_ + name,
-                                           .range = fmt::format("{}-{}", offset, last)}));
+    const auto answer =
+        co_await Send({.key = prefix_ + name, .range = fmt::format("{}-{}", offset, last)});
+    UPWELL_CO_TRY(AsReadFailure(answer.status()));
+    const AwsResponse& response = *answer;
     if (response.status == kHttpRangePastEnd) co_return Bytes();
     // A server may ignore the range, and send the whole object.
     const std::int64_t received = std::ssize(response.body);
@@ -114,9 +118,8 @@ class S3Archive final : public Archive {
     int pages = 0;
     for (S3Listing listing(runtime_, *bucket_, {{"delimiter", "/"}, {"prefix", prefix_ + folder}});
          !listing.done(); ++pages) {
-      const auto page = co_await listing.Next();
-      UPWELL_CO_TRY(AsArchiveFailure(page.status()));
-      for (const S3Listing::Object& object : page->objects)
+      UPWELL_CO_LET(page, co_await listing.Next());
+      for (const S3Listing::Object& object : page.objects)
         objects.push_back({object.key.substr(prefix_.size()), object.size_bytes, pages});
     }
     std::ranges::sort(objects, {}, &ObjectEntry::name);
@@ -153,9 +156,7 @@ class S3Archive final : public Archive {
   }
 
   Task<Result<AwsResponse>> Send(S3Request request) {
-    auto response = co_await AskS3(runtime_, *bucket_, std::move(request));
-    UPWELL_CO_TRY(AsArchiveFailure(response.status()));
-    co_return response;
+    return AskS3(runtime_, *bucket_, std::move(request));
   }
 
   HostRuntime& runtime_;
@@ -165,11 +166,12 @@ class S3Archive final : public Archive {
 
 }  // namespace
 
-Result<std::unique_ptr<Archive>> OpenS3Archive(HostRuntime& runtime, std::string_view path) {
+Result<std::unique_ptr<Archive>> OpenS3Archive(HostRuntime& runtime, std::string_view path,
+                                               Duration patience) {
   const std::string bucket(path.substr(0, path.find('/')));
   std::string prefix(path.substr(std::min(path.size(), bucket.size() + 1)));
   if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
-  UPWELL_LET(opened, OpenNamedBucket(runtime, bucket));
+  UPWELL_LET(opened, OpenNamedBucket(runtime, bucket, patience));
   return {std::make_unique<S3Archive>(runtime, std::move(opened), std::move(prefix))};
 }
 
