@@ -95,18 +95,18 @@ class RunSettler {
   RunSettler(CatalogDraft& draft, const Rights& rights) : draft_(draft), rights_(rights) {}
 
   Result<std::set<std::string>> Settle() && {
-    std::set<GroupAndDim> places;  // Outer groups come first.
-    for (const auto& [group, dim] : TouchedDims(draft_)) {
+    std::set<GroupAndDim> places = TouchedDims(draft_);
+    for (const auto& [group, dim] : places) {
       if (draft_.KeepsGroup(group) && before_.HasCoordinate(group, dim) &&
           !now_.HasCoordinate(group, dim)) {
         Mark(group, dim);
       }
-      places.emplace(group, dim);
-      if (!now_.HasCoordinate(group, dim) && !IsMarked(group, dim)) continue;
-      for (const std::string& inner : now_.GroupsBelow(group)) places.emplace(inner, dim);
     }
+    // Outer groups come first, so this reaches the inner ones that it adds.
     for (const auto& [group, dim] : places) {
       if (now_.HasDim(group, dim)) UPWELL_TRY(SettleGroup(group, dim));
+      if (!now_.HasCoordinate(group, dim) && !IsMarked(group, dim)) continue;
+      for (const std::string& inner : now_.GroupsBelow(group)) places.emplace(inner, dim);
     }
     return std::move(changed_);
   }

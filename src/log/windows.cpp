@@ -32,21 +32,23 @@ class WindowAssigner {
 
   Status Admit(const ArrayEntry& newcomer) {
     const std::string group = ParentOf(newcomer.spec.name);
+    const auto former = draft_.before().Find(newcomer.id());
     const ArrayId* replaced = draft_.before().names.Get(newcomer.spec.name);
     if (replaced != nullptr && (group.empty() || draft_.KeepsGroup(group))) {
       const ArrayEntry& old = *draft_.before().Find(*replaced);
-      // A client of 0.4.0 gives its copy the number, but not the group.
-      const bool is_free = !newcomer.own_window || (newcomer.retained_steps > 0 &&
-                                                    newcomer.retained_steps == old.retained_steps);
+      // A client of 0.4.0 gives the copy that it makes elsewhere the number, but not the group.
+      const bool has_its_number = !(former && ParentOf(former->spec.name) == group) &&
+                                  newcomer.retained_steps > 0 &&
+                                  newcomer.retained_steps == old.retained_steps;
+      const bool is_free = !newcomer.own_window || has_its_number;
       if (is_free && old.spec.order == newcomer.spec.order &&
           (old.own_window || old.window_group != 0)) {
         return Give(newcomer, {old.retained_steps, old.window_group}, old.own_window);
       }
     }
     const std::string path = PathInWindow(draft_.now(), newcomer);
-    const auto old = draft_.before().Find(newcomer.id());
     const bool came_with_window =
-        old && !path.empty() && path == PathInWindow(draft_.before(), *old);
+        former && !path.empty() && path == PathInWindow(draft_.before(), *former);
     return came_with_window ? Status() : Review(newcomer);
   }
 

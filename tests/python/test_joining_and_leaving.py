@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import upwell
+from upwell._commit import commit
 
 ROW = np.ones(2)
 
@@ -85,3 +86,27 @@ def test_nor_does_it_when_it_gets_an_array_again(store, name):
     assert (seen.dropped, seen.latest()) == ([], None)
     with pytest.raises(upwell.InvalidArgument, match="set_members"):
         model.append({"sst": ROW, "obs/t": ROW})
+
+
+def test_a_group_that_defines_a_dimension_again_leaves_those_in_it_usable(store, name):
+    outer = store.create_group(name)
+    outer.create_array("lat", 4, "f8", dims="lat")
+    outer.create_array("nest/inner/mask", 4, "i1", dims="lat")
+    outer.create_array("nest/mask", 3, "i1", dims="lat")
+    outer.create_array("nest/depth", 3, "f4", dims="lat")
+    assert outer["nest"].sizes == {"lat": 3}
+    assert outer["nest/inner"].sizes == {"lat": 4}
+
+
+def test_a_copy_keeps_its_own_window_though_that_is_as_long_as_its_groups(store, name):
+    (model := run(store, name, 4)).retain(3)
+    variable(model, ".copy", 4).retain(3)
+
+    def swap(draft):
+        draft.edits.remove(f"{name}/sst")
+        draft.edits.rename(f"{name}/.copy", f"{name}/sst")
+
+    commit(store._session, swap)
+    model.retain(1)
+    append(model, 1)
+    assert model["sst"].dropped == [range(2)]
