@@ -40,25 +40,16 @@ def _newest(view, run):
 
 def _expired_until(world, view, run):
     """Retention may have dropped the run's steps up to this one."""
-    newest, folder = _newest(view, run), world.folder_of(run)
-    ends = [newest - window for window in {run.window, *run.former_windows} if window]
-    if folder and folder.window:
-        # A member with a window of its own does not hold the others back.
-        bound = [one for one in world.members(folder) if not any({one.window, *one.former_windows})]
-        started = [step for one in bound if (step := _newest(view, one)) >= 0]
-        ends.append(min([newest, *started]) - folder.window)
-    return max(ends, default=-1)
+    folder = world.folder_of(run)
+    owner = run if run.window is not None or not folder else folder
+    sharing = [one for one in world.members(owner) if one is run or one.window is None]
+    return min(_newest(view, one) for one in sharing) - owner.window if owner.window else -1
 
 
-def _check_cycle_was_old(world, run, views, promise, vanished):
-    def dates(one):
-        """That of its name, and its first label, which a restart may have changed."""
-        lead = f"{one.path}/{one.own[0]}"
-        return [one.start, *(h for view in views if lead in view for h in view[lead].hours[:1])]
-
+def _check_cycle_was_old(world, run, promise, vanished):
     folder = world.folder_of(run)
     others = [one for one in world.members(folder) if one not in vanished] if folder else []
-    newer = [one for one in others if max(dates(one)) > min(dates(run))]
+    newer = [one for one in others if one.start > run.start and not one.restored]
     if run.restored or not (promise.expires and folder and 0 < (folder.cycles or 0) <= len(newer)):
         raise Finding("a dataset went away", f"{run.path}, beside {[one.path for one in others]}")
 
@@ -135,7 +126,7 @@ def check_promise(world, before, after, paths, promise):
     for node in vanished:
         if not isinstance(node, Run):
             raise Finding("a group went away", node.path)
-        _check_cycle_was_old(world, node, (kept, after), promise, vanished)
+        _check_cycle_was_old(world, node, promise, vanished)
     for path in {*kept, *after, *(key[0] for key in promise.writes)}:
         run = world.run_of(path)
         if run is None:

@@ -84,7 +84,7 @@ class Folder:
     """A group for its whole life."""
 
     path: str | None  # None once it is deleted.
-    window: int | None = None
+    window: int | None = None  # Zero keeps all.
     cycles: int | None = None
     handle: object = None
 
@@ -99,7 +99,6 @@ class Run(Folder):
     height: float = HEIGHT
     rounded: tuple = ()  # Variables whose values are written a little off, and must read back true.
     arrays: dict = field(default_factory=dict)  # Handles, from when each array was made.
-    former_windows: set = field(default_factory=set)  # They may apply, or not.
     withdrawn: set = field(default_factory=set)  # Variable and hour, until it is published again.
     withdrawn_hours: set = field(default_factory=set)  # Until the model gives the hour again.
     withdrawn_values: set = field(default_factory=set)  # Those that had been published.

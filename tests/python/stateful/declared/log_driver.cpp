@@ -1,7 +1,7 @@
 // Makes the calls of bare_log.py on one copy of the log's state, with no cluster around it.
 //
-// Each line of input is a commit, as a JSON list of calls. An empty list begins a new log. The reply
-// is a line with the refusal or the answer, and what the catalog then holds.
+// Each line of input is a commit, as a JSON list of calls. An empty list begins a new log. The
+// reply is a line with the refusal or the answer, and what the catalog then holds.
 
 #include <iostream>
 #include <nlohmann/json.hpp>

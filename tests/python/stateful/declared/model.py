@@ -43,6 +43,7 @@ class Commit(Catalog):
         self.followers = set()  # Late ones in a group's `publish`, and those that a call drops.
         self.declarer = None  # The group or array that declares a window or members.
         self.counts_cycles = None  # The group whose cycles are counted, though none is finished.
+        self.relabels = False  # Cells get another coordinate, and a client refuses if it differs.
         self.may_drop = {}  # By array: steps that the call may drop or spare.
 
     def change(self, path, **fields):
@@ -92,9 +93,9 @@ class Commit(Catalog):
 
     def rename(self, old, new):
         need(old in self, "there is no such name")
-        if {last(old), last(new)} & set(DIMS) and last(old) != last(new):
-            raise NotModelled("a coordinate becomes a variable")
-        need(new != old, "the name is taken")
+        if new == old or ({last(old), last(new)} & set(DIMS) and last(old) != last(new)):
+            raise NotModelled("nothing moves, or a coordinate becomes a variable")
+        self.relabels |= within(new, old)
         source, former = Catalog(self.groups, self.arrays), dict(self.former)
         self.delete(old)
         self._make_room(new)
@@ -207,8 +208,13 @@ class Commit(Catalog):
         """The arrays that an append has values for."""
         return [p for p in self._covered(path) if with_late or p not in self._followers(path)]
 
-    def append(self, path, count, with_late=False):
+    def _growing(self, path):
         self._group(path)
+        if not self.below(path, self.dim(path)):
+            raise NotModelled("nothing in it has the dimension")
+
+    def append(self, path, count, with_late=False):
+        self._growing(path)
         if any(self.arrays[one].withdrawn for one in self._covered(path)):
             raise NotModelled("the times decide which steps it takes")
         given = self.given(path, with_late)
@@ -217,7 +223,7 @@ class Commit(Catalog):
             self._publish(one, first(count) << self.arrays[one].length - count)
 
     def resize(self, path, length):
-        self._group(path)
+        self._growing(path)
         if any(self.arrays[one].length > length for one in self._covered(path)):
             raise NotModelled("shapes only grow")
         self._grow(dict.fromkeys(self._covered(path), length))

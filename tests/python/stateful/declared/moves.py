@@ -348,7 +348,8 @@ def rename_group(draw):
 def rename_array(draw):
     path = draw.among(draw.catalog.arrays)
     name = last(path) if last(path) in DIMS else draw.choice([*VARIABLES, ".copy"])
-    yield "rename", path, f"{parent(path) if draw.chance(0.4) else draw.group()}/{name}"
+    group = parent(path) if name != last(path) and draw.chance(0.5) else draw.group()
+    yield "rename", path, f"{group}/{name}"
 
 
 @move(1.5, "names")

@@ -98,11 +98,12 @@ class Client:
         return catalog.dim(path) if path in catalog.groups else catalog.arrays[path].dim
 
     def append(self, path, count, with_late=False):
-        given, covers = {}, self.catalog.cover(path, self._dim(path))
-        for one in Commit(self.catalog).given(path, with_late) if covers else ():
+        given, inner = {}, self.catalog.below(path, dim := self._dim(path))
+        covers = self.catalog.cover(path, dim)
+        for one in Commit(self.catalog).given(path, with_late) if covers else inner:
             array = self.catalog.arrays[one]
             given[one[len(path) + 1 :]] = values(array, range(array.length, array.length + count))
-        self._open(path).append(given or {"sst": np.zeros((count, WIDTH))})
+        self._open(path).append(given)
 
     def resize(self, path, length):
         self._open(path).resize(**{self._dim(path): length})

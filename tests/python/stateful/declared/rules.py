@@ -232,15 +232,15 @@ class Catalog:
         def is_done(paths):
             return self.whole_steps(paths).bit_count() >= rule.steps
 
-        def done(patterns):
-            members = [m for m in self.matches(cycle, patterns) if self.has_variables(m, dim)]
-            return [is_done(self.cover(member, dim)) for member in members]
+        def done(members):
+            return [is_done(self.cover(m, dim)) for m in members if self.has_variables(m, dim)]
 
         own = self.deciding(self.own(cycle, dim := self.dim(cycle)))
+        counted = set(self.matches(cycle, rule.members))
         return (
             (is_done(own) if own else rule.count > 0)
-            and sum(done(rule.members)) >= rule.count
-            and all(done(self.groups[cycle].members))
+            and sum(done(counted)) >= rule.count
+            and all(done(set(self.members(cycle)) - counted))
         )
 
     def node(self, path):

@@ -1,7 +1,7 @@
 """What the log does at the end of every commit, whichever call made it."""
 
-from stateful.declared.model import need
-from stateful.declared.rules import DIMS, parent, within
+from stateful.declared.model import NotModelled, need
+from stateful.declared.rules import DIMS, ancestors, parent, within
 
 
 def _mark(now, group, dim):
@@ -44,13 +44,16 @@ def _sort_into_runs(now, dim):
 def _admit_variable(now, path):
     """Says whether a newcomer is late, and passes on the window of one that it replaces."""
     before, array, origin, holder = now.before, now.arrays[path], now.origin(path), now.holder(path)
+    stays_in_run = origin and before.holder(origin) == now.origin(holder)
+    now.relabels |= bool(origin) and not stays_in_run
     if path in before.arrays and parent(path) not in now.former:
         replaced = before.arrays[path]
-        window = replaced.window if array.window is None else array.window
+        inherits = array.window is None and array.dim == replaced.dim
+        window = replaced.window if inherits else array.window
         now.change(path, late=replaced.late, window=window)
-    elif holder not in now.restored and not (origin and before.holder(origin) == now.origin(holder)):
-        run = [one for one in now.run(holder, array.dim) if one not in now.former]
-        run += before.run(holder, array.dim) if holder not in now.former else ()
+    elif holder not in now.restored and not stays_in_run:
+        run = before.directly_in(holder, array.dim) + before.run(holder, array.dim)
+        run = [] if holder in now.former else run
         others = [before.arrays[one] for one in run if not before.arrays[one].is_label]
         now.change(path, late=any(one.published or one.withdrawn for one in others))
 
@@ -90,17 +93,19 @@ def _expire_cycles(now):
         for cycle in now.expired_cycles(path)
     ]
     for cycle in expired:
+        if any(now.rule_of(group) for group in ancestors(cycle) if group in now):
+            raise NotModelled("the cycle around it is judged again only at its next change")
         if cycle in now:
             now.delete(cycle)
 
 
 def settle(now):
     if now.former or len(now.arrays) != len(now.before.arrays):
-        for dim in DIMS:
-            _sort_into_runs(now, dim)
         for path in now.former:
             if path in now.arrays and not now.arrays[path].is_label:
                 _admit_variable(now, path)
+        for dim in DIMS:
+            _sort_into_runs(now, dim)
     if now.former or now.counts_cycles:
         _give_cycles_their_members(now)
     if now.publishers or now.followers or now.declarer:

@@ -67,8 +67,8 @@ class World:
         for call in itertools.islice(moves.calls(self, random), moves.CALLS):
             share = 0
             if self.has_user and call[0] != "restore":
-                may = self._user_may(call)
-                share = SHARE_OF_RESTRICTED_CALLS if may else SHARE_OF_FORBIDDEN_CALLS
+                forbidden = SHARE_OF_FORBIDDEN_CALLS if call[0] != "latest" else 0
+                share = SHARE_OF_RESTRICTED_CALLS if self._user_may(call) else forbidden
             yield *call, random.random() < share
 
     def perform(self, step):
@@ -91,6 +91,8 @@ class World:
             refusal = raised
             self.story[-1] += f"  -> refused: {refusal}"
         self.outcomes.append((name, not refusal))
+        if after.relabels and "other labels" in str(refusal):
+            why = Refused("the labels differ")
         try:
             self.judge(why, refusal)
             if name == "latest" and not why and answer != expected:

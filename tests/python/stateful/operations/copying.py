@@ -140,7 +140,6 @@ def restore(world, random):
     node = random.choice(missing if missing and random.random() < 0.6 else nodes)
     old = node.path
     new = old if node in missing or random.random() < 0.1 else f"{world.root}/r{len(world.story)}"
-    above = next((one for one in nodes if one.path == old.rpartition("/")[0]), None)
     copies = [
         _copy_of(one, path=new + one.path[len(old) :]) for one in nodes if is_below(one.path, old)
     ]
@@ -149,16 +148,14 @@ def restore(world, random):
         world.nodes += copies
         if isinstance(node, Run):
             copies[0].restored = True
-            copies[0].former_windows.add(above and above.window)
-        for one in copies:
-            if isinstance(one, Run):
-                one.former_windows, one.window = {one.window, *one.former_windows}, None
+            if target and target.window is not None and node.window is None:
+                copies[0].window = 0
 
     target = world.at(new.rpartition("/")[0])
     if world.attempt(
         f"restore of a {type(node).__name__.lower()}", f"{old} as {new} from {backup.name}",
         lambda: world.command("restore", backup, old, "--as", new), then=then,
-        ordinary=new not in world.paths and not (target and (target.cycles or target.window)),
+        ordinary=new not in world.paths,
         restores=_restoring(view, old, new), expires=False,
     ):  # fmt: skip
         for one in copies:
@@ -192,7 +189,6 @@ def restore_variable(world, random):
         run.odd = True
         run.given_up |= source.given_up
         join(run, view[old].name, is_running)
-        run.former_windows |= {source.window, *source.former_windows, *(n.window for n in nodes)}
         run.withdrawn |= {
             (view[old].name, hour) for hour in run.withdrawn_hours | source.withdrawn_hours
         }

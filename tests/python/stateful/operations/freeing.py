@@ -80,12 +80,7 @@ def retain(world, random):
     via, call = _retaining(world, random, node, "retain", "--steps", steps)
 
     def then():
-        for run in world.members(
-            node
-        ):  # A member's own window may or may not outlast its folder's.
-            run.former_windows = set() if run is node else {run.window, *run.former_windows}
-            run.window = None
-        node.window = steps
+        node.window = steps or 0
 
     is_run = isinstance(node, Run)
     ordinary = is_run and is_plain(world, node)
@@ -104,19 +99,13 @@ def retain_cycles(world, random):
         return
     cycles = random.choice([1, 1, 2, 2, 3, None])
     via, call = _retaining(world, random, node, "retain_cycles", "--cycles", cycles)
-    members = world.members(node)
-    ordinary = node.path.endswith("/cycles") and all(
-        run.path.endswith(date(run.start)) and run.style == "by hand" and not run.restored
-        and world.lead(run).published and run.start == world.lead(run).hours[0]
-        for run in members
-    )  # fmt: skip
+    ordinary = node.path.endswith("/cycles")
 
     def then():
         node.cycles = cycles
-        for run in members:
-            run.restored = False
 
     kind, detail = "retain cycles", f"{node.path} {cycles} by {via}"
-    accepted = world.attempt(kind, detail, call, ordinary=ordinary, then=then)
-    if accepted and ordinary and cycles and len(world.members(node)) > cycles:
-        raise Finding("old cycles stay", [run.path for run in world.members(node)])
+    if world.attempt(kind, detail, call, ordinary=ordinary, then=then) and ordinary and cycles:
+        counted = [run for run in world.members(node) if is_plain(world, run) and not run.restored]
+        if len([run for run in counted if world.published(run)]) > cycles:
+            raise Finding("old cycles stay", [run.path for run in world.members(node)])

@@ -3,7 +3,7 @@
 import numpy as np
 
 import upwell
-from stateful.model import DAILY, KEPT_BITS, LATS, Folder, Run, date
+from stateful.model import DAILY, EPOCH, KEPT_BITS, LATS, Folder, Run, date
 from stateful.operations import stepping
 from stateful.operations.drawing import dataset, operation, some_run, times
 
@@ -16,19 +16,24 @@ STYLES = {  # With their weights.
     "two clocks": 1,  # With more variables along another time.
 }
 STARTS = (18, 36, 48, 72, 102)  # Around a new year, and at several hours of the day.
-CYCLE_NAMES = (
-    "{Y}-{m}-{d}T{H}",
-    "{Y}{m}{d}{H}",
-    "{H}z_{Y}{m}{d}",
-    "{d}-{m}-{Y}_{H}",
-    "{Y}{m}{d}{H_unless_00}",
-)
+CYCLE_FORMATS = ("%Y-%m-%dT%H", "%Y%m%d%H", "%Hz_%Y%m%d", "%d-%m-%Y_%H", "%Y.%j.%H")
 
 
-def _cycle_name(world, random, start):
-    [form] = world.kept.setdefault("cycle names", [random.choice(CYCLE_NAMES)])
-    year, month, day, hour = date(start).replace("T", "-").split("-")
-    return form.format(Y=year, m=month, d=day, H=hour, H_unless_00=hour if int(hour) else "")
+def _declare(world, random, node, form):
+    """A cycle counts as finished from its first step on."""
+    group = lambda: world.c.open_group(node.path, world.cleanup)
+    cycles = [
+        lambda: node.handle.set_cycles(form, steps=1),
+        lambda: world.c.call("group_set_cycles", group(), form, 1, "", 0),
+        lambda: world.command("set-cycles", node.path, form, "--steps", 1),
+    ]
+    members = [
+        lambda: node.handle.set_members("m*"),
+        lambda: world.c.call("group_set_members", group(), "m*"),
+        lambda: world.command("set-members", node.path, "m*"),
+    ]
+    call = random.choice(cycles if node.path.endswith("/cycles") else members)
+    world.attempt("declare", node.path, call, ordinary=True)
 
 
 def some_path(world, random, start, folder=None):
@@ -36,6 +41,7 @@ def some_path(world, random, start, folder=None):
     folder = random.choice(["", "", "", "cycles", "ensemble"]) if folder is None else folder
     if not folder:
         return f"{world.root}/{random.choice(['latest', 'previous', 'next'])}"
+    [form] = world.kept.setdefault("cycle format", [random.choice(CYCLE_FORMATS)])
     if (path := f"{world.root}/{folder}") not in world.paths:
         node = Folder(path=path)
 
@@ -45,8 +51,9 @@ def some_path(world, random, start, folder=None):
         world.attempt(
             "create group", path, call, ordinary=True, then=lambda: world.nodes.append(node)
         )
+        _declare(world, random, node, form)
     if folder == "cycles":
-        return f"{path}/{_cycle_name(world, random, start)}"
+        return f"{path}/{(EPOCH + start).item():{form}}"
     return f"{path}/m{random.randint(1, 3):02}"
 
 
@@ -136,7 +143,7 @@ def create_member(world, random):
 
 
 def _rename(world, random, run, new):
-    old, folder = run.path, world.folder_of(run)
+    old = run.path
     via, call = random.choice([
         ("Python", lambda: world.cluster.rename(old, new)),
         ("Python", lambda: world.cluster.rename(old, new)),
@@ -145,11 +152,9 @@ def _rename(world, random, run, new):
     ])  # fmt: skip
 
     def then():
-        run.path, run.restored = new, False
-        run.former_windows.add(folder and folder.window)
+        run.path = new
 
-    target = world.at(new.rpartition("/")[0])
-    ordinary = new not in world.paths and not (target and target.cycles)
+    ordinary = new not in world.paths
     detail = f"{old} to {new} by {via}"
     return world.attempt("rename", detail, call, ordinary=ordinary, then=then, moves={old: new})
 
