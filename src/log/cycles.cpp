@@ -140,7 +140,8 @@ bool HasAllSteps(const Catalog& catalog, const std::string& cycle, const CycleRu
 // Those for which the change may have settled whether they have all their steps. Most commits
 // publish one step of a cycle that is far from it, and must not walk the cycle.
 std::map<std::string, CycleRule> CyclesToJudge(const CatalogDraft& draft,
-                                               const std::set<std::string>& declaring) {
+                                               const std::set<std::string>& declaring,
+                                               const std::set<std::string>& regrouped) {
   const Catalog& catalog = draft.now();
   std::map<std::string, CycleRule> cycles;
   const auto add_around = [&](std::string name, const ArrayEntry* array) {
@@ -154,6 +155,7 @@ std::map<std::string, CycleRule> CyclesToJudge(const CatalogDraft& draft,
     }
   };
   for (const std::string& group : draft.edited_groups()) add_around(group, nullptr);
+  for (const std::string& group : regrouped) add_around(group, nullptr);
   for (const std::string& name : draft.extracted()) add_around(ParentOf(name), nullptr);
   for (const auto& array : draft.EditedArrays()) add_around(array->spec.name, array.get());
   for (const std::string& group : declaring) {
@@ -224,9 +226,10 @@ std::set<std::string> GiveCyclesMembers(CatalogDraft& draft,
 }
 
 Result<std::set<std::string>> NoteFinishedCycles(CatalogDraft& draft,
-                                                 const std::set<std::string>& declaring) {
+                                                 const std::set<std::string>& declaring,
+                                                 const std::set<std::string>& regrouped) {
   std::set<std::string> groups;
-  for (const auto& [cycle, rule] : CyclesToJudge(draft, declaring)) {
+  for (const auto& [cycle, rule] : CyclesToJudge(draft, declaring, regrouped)) {
     std::string finish = FinishOf(draft.now(), cycle);
     if (finish != kFinishedByCall) {
       const std::string judged = HasAllSteps(draft.now(), cycle, rule) ? kFinishedBySteps : "";

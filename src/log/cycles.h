@@ -19,8 +19,10 @@ std::set<std::string> GiveCyclesMembers(CatalogDraft& draft,
                                         const std::set<std::string>& declaring);
 
 // Brings `kFinishedKey` up to date. Returns the groups in which the change has finished a cycle.
+// The runs or members of the `regrouped` groups have changed.
 Result<std::set<std::string>> NoteFinishedCycles(CatalogDraft& draft,
-                                                 const std::set<std::string>& declaring);
+                                                 const std::set<std::string>& declaring,
+                                                 const std::set<std::string>& regrouped);
 
 // The whole names of the cycles that the group is not to keep.
 std::vector<std::string> ExpiredCyclesOf(const Catalog& catalog, const std::string& group);

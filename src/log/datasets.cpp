@@ -143,7 +143,7 @@ Result<Expiry> DatasetEditor::Settle(std::set<ArrayId> moved) {
   for (const std::string& name : NamesOf(restored_)) UPWELL_TRY(KeepRestored(draft_, name));
   UPWELL_TRY(TakeOldRetention());
   UPWELL_TRY(AssignWindows(draft_, NamesOf(with_window_), regrouped));
-  UPWELL_LET(expiring, NoteFinishedCycles(draft_, declaring));
+  UPWELL_LET(expiring, NoteFinishedCycles(draft_, declaring, regrouped));
   if (!restored_.empty()) return Expiry();
 
   for (const Ids* groups : {&with_window_, &with_members_}) {

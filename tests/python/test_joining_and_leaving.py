@@ -110,3 +110,14 @@ def test_a_copy_keeps_its_own_window_though_that_is_as_long_as_its_groups(store,
     model.retain(1)
     append(model, 1)
     assert model["sst"].dropped == [range(2)]
+
+
+def test_a_cycle_is_finished_once_its_unfinished_nest_has_left_its_run(store, name):
+    store.create_group(name).set_cycles("run%n", steps=1)
+    cycle = run(store, f"{name}/run1")
+    variable(cycle, "nest/sst")
+    cycle.resize(time=1)
+    cycle["sst"].publish(0)
+    assert not cycle.finished
+    cycle.create_array("nest/time", 1, "f8", dims="time")
+    assert cycle.finished
