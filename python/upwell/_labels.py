@@ -28,7 +28,7 @@ def _is_coordinate(spec: _native.ArraySpec, dim: str) -> bool:
 
 
 def _coordinate(session: Session, name: str, dim: str) -> _native.Array | None:
-    """As in netCDF, it is in the array's group or one above."""
+    """As in netCDF, it is in the array's group or one above, but not past one that holds `dim`."""
     group = name
     while group:
         group = posixpath.dirname(group)
@@ -36,6 +36,9 @@ def _coordinate(session: Session, name: str, dim: str) -> _native.Array | None:
             coordinate = session.open_array(posixpath.join(group, dim))
             if _is_coordinate(coordinate.info().spec, dim):
                 return coordinate
+        with contextlib.suppress(NotFound, PermissionDenied):
+            if group and _native.HOLDS_KEY + dim in session.list(group, 0).groups.get(group, {}):
+                break
     return None
 
 

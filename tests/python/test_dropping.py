@@ -120,3 +120,24 @@ def test_a_calendar_that_is_not_text_is_not_taken_for_the_standard_one(store, na
     with pytest.raises(ValueError, match="calendar"):
         run.drop(time=slice(None, "2000-01-04"))
     assert run["ssh"].dropped == []
+
+
+@pytest.mark.parametrize("leaf", ["", "/sst"])
+def test_steps_of_their_own_are_not_dropped_by_the_dates_above(store, name, leaf):
+    preallocated(store, name, range(10))
+    normals = preallocated(store, f"{name}/normals", range(0, 7200, 720))
+    normals.delete("time")
+    with pytest.raises(ValueError, match="no coordinate"):
+        store[f"{name}/normals{leaf}"].drop(time=DAY)
+    assert normals["sst"].dropped == []
+
+
+def test_an_array_at_the_top_level_dates_no_groups_steps(store, name):
+    units = {"units": "hours since 2027-01-06"}
+    store.create_array(name, 4, "i8", dims=name, attrs=units)[:] = range(4)
+    sst = store.create_array(f"{name}-run/sst", 4, "f4", dims=name)
+    sst[:] = 1
+    for target in (sst, store[f"{name}-run"]):
+        with pytest.raises(ValueError, match="no coordinate"):
+            target.drop(**{name: DAY})
+    assert sst.dropped == []

@@ -346,3 +346,10 @@ def test_a_group_that_is_added_with_its_own_times_takes_no_restart_from_the_run(
     tree = xr.DataTree.from_dict({"own": data, "shared": data.drop_vars("time")})
     upwell.to_upwell(tree, url, mode="a")
     assert [store[f"{name}/{group}/sst"].latest() for group in ("own", "shared")] == [3, 1]
+
+
+def test_values_for_steps_of_their_own_are_not_compared_with_the_times_above(store, name):
+    normals = by_hand(preallocated(store, name))
+    normals.delete("time")
+    normals["sst"][:] = xr.DataArray(CELLS + 1, {"time": DAYS + 7}, ("time", "x"))
+    assert normals["sst"][0, 0] == 1
