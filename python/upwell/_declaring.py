@@ -2,6 +2,7 @@
 
 import operator
 from collections.abc import Iterable, Mapping
+from typing import SupportsIndex
 
 from upwell import _native
 
@@ -26,6 +27,8 @@ def checked_count(count: int | None, what: str) -> int:
     """As the client takes it, with zero for None."""
     if count is None:
         return 0
+    if not isinstance(count, SupportsIndex):
+        raise TypeError(f"{what} must be a whole number, or None, but got {count!r}")
     if isinstance(count, bool) or not 0 < operator.index(count) < 2**63:
         raise ValueError(f"{what} must be a positive number, or None, but got {count}")
     return operator.index(count)

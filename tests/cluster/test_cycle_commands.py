@@ -203,3 +203,21 @@ def test_a_dry_run_says_what_the_command_then_frees(cluster, words, dates):
     assert dates in dry and state() == before
     assert cluster.run(*words).stdout == dry.replace("Would free", "Freed")
     assert state() != before
+
+
+def test_a_user_who_sees_only_one_child_gets_the_rules_of_its_group(make_cluster, tmp_path):
+    cluster = make_cluster(tls="on")
+    store = cluster.connect()
+    for path in ("ensemble/m0", "cycles/run1"):
+        upwell.to_upwell(daily("2027-01-05", 4), store.url(path))
+    store["ensemble"].set_members("m*")
+    store["ensemble"].retain(2)
+    store["cycles"].set_cycles("run%n", steps=4)
+    store["cycles"].retain_cycles(1)
+    for number, path in enumerate(("ensemble/normals", "ensemble/m1", "cycles/run2")):
+        own = tmp_path / str(number)
+        cluster.run("user", "add", f"u{number}", "--out", own, "--read", path, "--write", path)
+        upwell.to_upwell(daily("2000-01-01", 4), store.url(path), credentials=own)
+    upwell.to_upwell(daily("2027-01-09", 1), store.url("ensemble/m0"), append_dim="time")
+    dropped = [store[f"ensemble/{group}/v"].dropped for group in ("normals", "m0", "m1")]
+    assert (dropped, store["cycles"].cycles) == ([[], [range(2)], [range(2)]], ["run2"])

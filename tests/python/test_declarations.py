@@ -350,3 +350,16 @@ def test_each_run_of_a_tree_shows_its_own_steps(store, name, tmp_path):
     for groups in (xr.open_groups(run, published=True), xr.open_groups(tmp_path / "all.nc")):
         lengths = [groups[at].sst.shape[0] for at in ("/", "/inputs", "/spectra")]
         assert (lengths, groups["/grid"].mask.shape) == ([5, 1, 2], (5, 4))
+
+
+def test_an_attached_cycle_declares_its_steps_and_may_be_attached_again(tmp_path):
+    def attach(step, **options):
+        fields(step).to_netcdf(path := tmp_path / f"{step}.nc", unlimited_dims=["step"])
+        return upwell.attach_files(path, cluster, "cycles/run1", workers=1, **options)
+
+    with upwell.local_cluster(nodes=2, memory="128MiB", sources=[tmp_path]) as cluster:
+        cluster.create_group("cycles").set_cycles("run%n", steps=2)
+        run = attach(0)
+        assert (run.steps, run.finished) == ("step", False)
+        assert attach(1, append=True).finished
+        assert not attach(2, replace=True).finished
