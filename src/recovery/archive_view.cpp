@@ -60,7 +60,8 @@ NodeOptions OptionsOfViewer(const std::string& address, const std::string& token
   options.helper_nodes = false;
   // The first read waits for three heartbeats. The nodes share a thread, so neither lags alone.
   options.failure_timeout = 250ms;
-  // Neither the scrub nor a second layout's builder could store what it found.
+  // Neither these nor a second layout's builder could store what they found.
+  options.limits.parity.enabled = false;
   options.scrub_rate_bytes_per_s = 1;
   options.limits.layout_quiet = 24h * 365;
   options.limits.records_since_checkpoint = UINT64_MAX;

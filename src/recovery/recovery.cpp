@@ -9,6 +9,8 @@
 #include "node/archive/recovery_points.h"
 #include "recovery/attached_arrays.h"
 #include "tiers/archive/archive_index.h"
+#include "tiers/archive/parity_reader.h"
+#include "tiers/common/loss.h"
 
 namespace upwell {
 namespace {
@@ -23,16 +25,19 @@ constexpr Duration kStragglerTime = 2 * kPulsePeriod;
 constexpr std::uint64_t kFirstArrayIds = std::uint64_t{1} << 40;
 constexpr std::size_t kMaxNamedDamage = 20;
 
-// An older point would be no better: it needs the same objects, or ones that were collected.
+// An older point would be no better: it needs the same objects, or ones that were collected. What
+// parity or a twin can give is not missing, and the nodes store it again.
 Task<Status> NoteMissingObjects(Runtime& runtime, Archive& archive, const LogState& point,
                                 std::vector<std::string>& damage) {
   Counters counters;
   ArchiveIndex index(runtime, archive, kIndexCacheBytes, counters);
+  ParityReader parity(runtime, archive);
+  Semaphore rebuilding(1);
   co_return co_await ForEach(
       point.shards.size(), kShardsInFlight, [&](std::size_t i) -> Task<Status> {
         const ShardEntry& shard = point.shards[i];
-        const auto missing =
-            co_await index.MissingObjects({static_cast<ShardId>(i), shard.revision, shard.root});
+        const auto missing = co_await index.MissingWithoutTwins(
+            {static_cast<ShardId>(i), shard.revision, shard.root});
         if (missing.code() == Code::kDataLoss) {
           damage.push_back(
               fmt::format("Reads in shard {} may fail: {}", i, missing.status().message()));
@@ -40,6 +45,10 @@ Task<Status> NoteMissingObjects(Runtime& runtime, Archive& archive, const LogSta
         }
         UPWELL_CO_TRY(missing);
         for (const std::string& object : *missing) {
+          const Semaphore::Permit turn = co_await rebuilding.Acquire();
+          const Status rebuilt = (co_await parity.RebuildPack(object)).status();
+          if (rebuilt.ok()) continue;
+          if (!IsLoss(rebuilt.code())) co_return rebuilt;
           damage.push_back(fmt::format(
               "The archive lacks {}, or part of it; any chunks in it cannot be read", object));
         }

@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "tiers/archive/pack_reader.h"
+#include "tiers/archive/stored_sets.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/loss.h"
 #include "tiers/common/stored.h"
@@ -62,6 +63,7 @@ ShardCopier::ShardCopier(Runtime& runtime, Archive& source, Archive& destination
       quick_(options.quick),
       keep_damaged_(options.if_damaged == IfDamaged::kGoOn),
       source_pages_(runtime, source, /*cache_bytes=*/0, counters_),
+      source_parity_(runtime, source),
       destination_index_(runtime, destination, /*cache_bytes=*/0, counters_),
       memory_(kMaxHeldBytes) {}
 
@@ -93,10 +95,40 @@ Task<Status> ShardCopier::Copy(ShardRoot root, Backup& backup) {
     }
   }
   auto next = inventory->begin();
-  co_return co_await ForEach(
-      inventory->size(), kObjectsCopiedAtOnce, [&](std::size_t) -> Task<Status> {
+  UPWELL_CO_TRY(
+      co_await ForEach(inventory->size(), kObjectsCopiedAtOnce, [&](std::size_t) -> Task<Status> {
         const auto& [object, blocks] = *next++;
         co_return co_await CopyObject(root.shard, object, blocks, originals, copies, backup);
+      }));
+  if (!quick_) UPWELL_CO_TRY(co_await RemoveDamagedParity(root.shard, copies));
+  const Result<ParityWork> work = co_await destination_index_.PlanParity(root);
+  if (!work.ok()) co_return work.code() == Code::kDataLoss ? Status() : work.status();
+  co_return co_await StoreSets(root.shard, *work, /*replacing=*/false);
+}
+
+// Its packs then get a new set.
+Task<Status> ShardCopier::RemoveDamagedParity(ShardId shard, const ObjectSizes& copies) {
+  for (const auto& [name, size_bytes] : copies) {
+    const std::optional<SetName> set = ParseParityName(shard, name);
+    if (!set || !checked_.insert(name).second) continue;
+    const Status checked =
+        (co_await CheckParity(destination_index_.pages(), shard, *set, nullptr)).status();
+    const bool damaged = IsLoss(checked.code()) || checked.code() == Code::kIoError;
+    if (!damaged) UPWELL_CO_TRY(checked);
+    if (damaged) UPWELL_CO_TRY(co_await destination_.Remove(name));
+  }
+  co_return Status();
+}
+
+Task<Status> ShardCopier::StoreSets(ShardId shard, const ParityWork& work, bool replacing) {
+  co_return co_await ForEach(
+      work.sets.size(), kObjectsCopiedAtOnce, [&](std::size_t i) -> Task<Status> {
+        const std::vector<StoredPack>& packs = work.sets[i].packs;
+        if (work.sets[i].replaces() && !replacing) co_return Status();
+        const Semaphore::Permit permit = co_await memory_.Acquire(
+            3 * std::ranges::max(packs, {}, &StoredPack::size_bytes).size_bytes);
+        co_return (co_await StoreSet(destination_index_.pages(), shard, packs, work.generation))
+            .status();
       });
 }
 
@@ -120,7 +152,7 @@ Task<Status> ShardCopier::CopyObject(ShardId shard, ObjectId object,
   UPWELL_CO_LET(copy, co_await Read(destination_, name, copies, blocks));
   bool sound = copy.sound;
   if (!sound || blocks.empty()) {
-    UPWELL_CO_LET(original, co_await Read(source_, name, originals, blocks));
+    UPWELL_CO_LET(original, co_await ReadOriginal(shard, name, originals, blocks));
     auto combine = [object, copy, original, blocks] {
       if (copy.bytes.empty()) return original;
       const Bytes best = BestOf(object, copy.bytes, original.bytes, blocks);
@@ -143,6 +175,35 @@ Task<Status> ShardCopier::CopyObject(ShardId shard, ObjectId object,
                                 : fmt::format("The archive lacks {}", name));
   }
   co_return Status();
+}
+
+// A bad object of pages is taken from its twin, and a bad pack from the rest of its set.
+Task<Result<ShardCopier::Contents>> ShardCopier::ReadOriginal(
+    ShardId shard, const std::string& name, const ObjectSizes& originals,
+    const std::vector<SealedBlock>& blocks) {
+  const Result<Contents> original = co_await Read(source_, name, originals, blocks);
+  if (!original.ok() && original.code() != Code::kIoError) co_return original;
+  if (blocks.empty()) co_return original;
+  const bool sound = original.ok() && original->sound;
+  if (std::ranges::all_of(blocks,
+                          [](const SealedBlock& page) { return page.twin.size_bytes > 0; })) {
+    if (sound) co_return original;
+    UPWELL_CO_LET(twin, co_await Read(source_, ObjectName(shard, blocks.front().twin.object),
+                                      originals, blocks));
+    co_return twin.sound ? twin : original;
+  }
+  // Damage in bytes that are dead would keep the copy from getting parity.
+  if (sound) {
+    auto check = [id = *ParseObjectName(shard, name), bytes = original->bytes] {
+      return IsWholePack(id, bytes);
+    };
+    if (co_await Compute(runtime_, SizeOf(original->bytes), std::move(check))) co_return original;
+  }
+  const Result<Bytes> rebuilt = co_await source_parity_.RebuildPack(name);
+  if (sound && !rebuilt.ok()) co_return original;
+  if (IsLoss(rebuilt.code())) co_return original;
+  UPWELL_CO_TRY(rebuilt);
+  co_return Contents{*rebuilt, HoldsBlocks(*rebuilt, blocks)};
 }
 
 Task<Status> ShardCopier::Store(const std::string& name, Bytes object) {
@@ -172,10 +233,12 @@ Task<Result<ShardCopier::Contents>> ShardCopier::Read(Archive& archive, const st
 }
 
 Task<Status> ShardCopier::Prune(ShardRoot root, std::vector<ShardRoot> kept) {
-  const Status status =
-      (co_await destination_index_.CollectGarbage(root, {}, std::move(kept))).status();
+  const Result<Collection> done = co_await destination_index_.CollectGarbage(root, {}, kept);
   // A lost index may need any object. They stay until its moment has expired.
-  co_return status.code() == Code::kDataLoss ? Status() : status;
+  if (!done.ok()) co_return done.code() == Code::kDataLoss ? Status() : done.status();
+  if (done->parity.sets.empty()) co_return Status();
+  UPWELL_CO_TRY(co_await StoreSets(root.shard, done->parity, /*replacing=*/true));
+  co_return (co_await destination_index_.CollectGarbage(root, {}, kept)).status();
 }
 
 }  // namespace upwell

@@ -6,6 +6,7 @@
 
 #include "recovery/backup.h"
 #include "tiers/archive/inventory.h"
+#include "tiers/archive/parity_reader.h"
 
 namespace upwell {
 
@@ -17,7 +18,8 @@ class ShardCopier {
   ShardCopier(Runtime& runtime, Archive& source, Archive& destination,
               const BackupOptions& options);
 
-  // Adds the shard's objects, and any damage, to `backup`.
+  // Adds the shard's objects, and any damage, to `backup`. The destination gets sets of its own,
+  // since the source's may hold packs that nothing needs.
   Task<Status> Copy(ShardRoot root, Backup& backup);
 
   // Deletes the destination's objects that only earlier roots need, but for the `kept` ones.
@@ -34,6 +36,11 @@ class ShardCopier {
   };
   Task<Result<Contents>> Read(Archive& archive, const std::string& name, const ObjectSizes& sizes,
                               const std::vector<SealedBlock>& blocks);
+  Task<Result<Contents>> ReadOriginal(ShardId shard, const std::string& name,
+                                      const ObjectSizes& originals,
+                                      const std::vector<SealedBlock>& blocks);
+  Task<Status> RemoveDamagedParity(ShardId shard, const ObjectSizes& copies);
+  Task<Status> StoreSets(ShardId shard, const ParityWork& work, bool replacing);
   Task<Status> Store(const std::string& name, Bytes object);
 
   Runtime& runtime_;
@@ -43,6 +50,7 @@ class ShardCopier {
   const bool keep_damaged_;
   Counters counters_;
   PageStore source_pages_;
+  ParityReader source_parity_;
   ArchiveIndex destination_index_;
   Semaphore memory_;
   std::set<std::string> checked_;  // In the destination, during this backup.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "node/image/remnant.h"
+#include "tiers/archive/parity_reader.h"
 #include "tiers/common/block.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/loss.h"
@@ -13,7 +14,7 @@ namespace {
 constexpr std::int64_t kLostCellsCacheBytes = 16 * kMiB;
 
 Task<Result<Bytes>> ReadSoundBlock(Runtime& runtime, Archive& archive, const ArchivedImage& image) {
-  co_return co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
+  const Result<Bytes> read = co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
     UPWELL_CO_LET(block, co_await archive.Get(image.object, image.offset, image.size_bytes));
     auto check = [block, seal = ImageSeal(image.chunk, image.version)] {
       return VerifyBlock(block, seal);
@@ -21,6 +22,10 @@ Task<Result<Bytes>> ReadSoundBlock(Runtime& runtime, Archive& archive, const Arc
     UPWELL_CO_TRY(co_await Compute(runtime, image.size_bytes, std::move(check)));
     co_return block;
   });
+  if (!IsLoss(read.code()) && read.code() != Code::kIoError) co_return read;
+  ParityReader parity(runtime, archive);
+  const Result<Bytes> rebuilt = co_await parity.RebuildBlock(image);
+  co_return IsLoss(rebuilt.code()) ? read : rebuilt;
 }
 
 }  // namespace

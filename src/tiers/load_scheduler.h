@@ -128,6 +128,12 @@ class ScheduledArchive : public Archive {
   LoadScheduler& scheduler() { return scheduler_; }
   const LoadScheduler& scheduler() const { return scheduler_; }
 
+  // As `List`, but it also works on an archive that takes no writes, where the listing may not be
+  // its own. Nothing may be deleted on its word.
+  virtual Task<Result<std::vector<ObjectEntry>>> ListToRead(std::string folder) {
+    return List(std::move(folder));
+  }
+
  private:
   LoadScheduler scheduler_;
 };

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kArchiveReadTimeout = 60s;
 constexpr std::int64_t kPageCopiesDivisor = 32;  // This part of the disk cache is for the index.
 constexpr std::uint64_t kMaxSourceSchedulers = 1024;  // Further arrays share them.
+constexpr std::size_t kMaxDamagedPacks = 1024;        // Others are met again, or left to the scrub.
 
 }  // namespace
 
@@ -25,11 +26,12 @@ TierManager::TierManager(Runtime& runtime, Disk& disk, ScheduledArchive& archive
       disk_(runtime, disk, options.disk_bytes, DiskHooks(), counters),
       page_copies_(disk_, options.disk_bytes / kPageCopiesDivisor),
       index_(runtime, archive, index.cache_bytes, counters, index.page_rows),
+      parity_(runtime, archive, std::bind_front(&ScheduledArchive::ListToRead, &archive)),
       fetching_ahead_(memory_.share_bytes(MemoryUse::kPrefetch) / 8 * 7,
                       Semaphore::Beside::kSameOrHigherRank),
       disk_read_bytes_(counters["disk_read_bytes"]),
       archive_read_bytes_(counters["archive_read_bytes"]),
-      eviction_check_bytes_(counters["eviction_check_bytes"]),
+      rebuilt_blocks_(counters["rebuilt_blocks"]),
       damaged_blocks_(counters["damaged_blocks"]) {
   index_.pages().UseCopies(page_copies_);
 }
@@ -152,16 +154,17 @@ Task<Result<Bytes>> TierManager::GetHedged(std::string object, std::int64_t offs
 }
 
 Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where, bool merge) {
-  return ReadBlock(chunk, std::move(where), merge, archive_read_bytes_);
+  const Result<Bytes> block = co_await ReadBlock(chunk, where, merge);
+  if (!IsLoss(block.code())) co_return block;
+  where.chunk = chunk;
+  const Result<Bytes> rebuilt = co_await parity_.RebuildBlock(where);
+  if (!rebuilt.ok()) co_return IsLoss(rebuilt.code()) ? block : rebuilt;
+  ++rebuilt_blocks_;
+  if (damaged_packs_.size() < kMaxDamagedPacks) damaged_packs_.insert(where.object);
+  co_return rebuilt;
 }
 
-Task<Status> TierManager::CheckBlock(ChunkKey chunk, ArchivedImage where) {
-  co_return (co_await ReadBlock(chunk, std::move(where), /*merge=*/true, eviction_check_bytes_))
-      .status();
-}
-
-Task<Result<Bytes>> TierManager::ReadBlock(ChunkKey chunk, ArchivedImage where, bool merge,
-                                           std::int64_t& read_bytes) {
+Task<Result<Bytes>> TierManager::ReadBlock(ChunkKey chunk, ArchivedImage where, bool merge) {
   auto fetched = co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
     auto block =
         co_await Within(Now() + kArchiveReadTimeout,
@@ -169,7 +172,7 @@ Task<Result<Bytes>> TierManager::ReadBlock(ChunkKey chunk, ArchivedImage where, 
                               : GetHedged(where.object, where.offset, where.size_bytes));
     if (!block) co_return Error(Code::kUnavailable, "the archive does not answer");
     UPWELL_CO_TRY(*block);
-    read_bytes += std::ssize(**block);
+    archive_read_bytes_ += std::ssize(**block);
     const auto check = [bytes = **block, seal = ImageSeal(chunk, where.version)] {
       return VerifyBlock(bytes, seal);
     };

@@ -6,6 +6,7 @@
 #include "forecast/policy.h"
 #include "tiers/archive/archive_index.h"
 #include "tiers/archive/merged_reads.h"
+#include "tiers/archive/parity_reader.h"
 #include "tiers/disk_cache/disk_cache.h"
 #include "tiers/load_scheduler.h"
 #include "tiers/memory/memory_cache.h"
@@ -64,11 +65,15 @@ class TierManager {
   // Whether a `Load` would send no request of its own.
   bool IsFetching(const ChunkKey& chunk, Version version) const;
 
-  // The image's block as the archive has it, verified. With `merge`, its neighbours may be wanted
-  // too.
+  // The image's block from the archive, verified. If its pack cannot give it, the rest of the set
+  // does. With `merge`, its neighbours may be wanted too.
   Task<Result<Bytes>> FetchBlock(ChunkKey chunk, ArchivedImage where, bool merge = false);
-  // The same, to learn whether a cached copy may go. It counts apart from loads.
-  Task<Status> CheckBlock(ChunkKey chunk, ArchivedImage where);
+  // The same from its pack alone.
+  Task<Result<Bytes>> ReadBlock(ChunkKey chunk, ArchivedImage where, bool merge = false);
+
+  ParityReader& parity() { return parity_; }
+  // Those that `FetchBlock` has had to do without. Whoever mends one takes it out.
+  std::set<std::string>& damaged_packs() { return damaged_packs_; }
 
   // When an image was last wanted from the disk or the archive.
   MonotonicTime last_load() const { return last_load_; }
@@ -80,8 +85,6 @@ class TierManager {
                                                        bool merge);
   Task<Result<std::shared_ptr<HeldBlock>>> FetchAndHold(ChunkKey chunk, ArchivedImage where,
                                                         bool merge);
-  Task<Result<Bytes>> ReadBlock(ChunkKey chunk, ArchivedImage where, bool merge,
-                                std::int64_t& read_bytes);
   Task<Result<Bytes>> GetHedged(std::string object, std::int64_t offset, std::int64_t size_bytes);
   Task<> FetchToDiskRegardless(ChunkKey chunk, ArchivedImage where, bool merge,
                                Semaphore::Permit memory);
@@ -96,12 +99,14 @@ class TierManager {
   DiskCache disk_;
   PageCopies page_copies_;
   ArchiveIndex index_;
+  ParityReader parity_;
+  std::set<std::string> damaged_packs_;
   Semaphore fetching_ahead_;
   std::map<std::pair<ChunkKey, Version>, std::weak_ptr<HeldBlock>> held_;
   SingleFlight<std::pair<ChunkKey, Version>, Result<std::shared_ptr<HeldBlock>>> fetches_;
   std::int64_t& disk_read_bytes_;
   std::int64_t& archive_read_bytes_;
-  std::int64_t& eviction_check_bytes_;
+  std::int64_t& rebuilt_blocks_;
   std::int64_t& damaged_blocks_;
   MonotonicTime last_load_ = MonotonicTime::min();
   Scope background_;

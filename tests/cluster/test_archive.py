@@ -235,6 +235,8 @@ def test_recover_fails_on_a_copy_with_holes_unless_told_to_go_on(cluster):
     create(cluster.connect())[:] = cells(1)
     cluster.run("flush")
     lose_etcd(cluster)
+    for parity in cluster.dir.glob("archive/shards/*/*.parity"):
+        parity.unlink()
     pack = max(cluster.dir.glob("archive/shards/*/*"), key=lambda path: path.stat().st_size)
     pack.unlink()
     refusal = upwell("recover", "--dir", cluster.dir, check=False)

@@ -28,7 +28,7 @@ def cached_but_damaged_in_the_archive(cluster):
     array[:] = cells
     cluster.run("flush")
     newer = set(cluster.dir.glob("archive/shards/*/*")) - older
-    pack = max(newer, key=lambda path: path.stat().st_size)
+    pack = max((path for path in newer if not path.suffix), key=lambda path: path.stat().st_size)
     damaged = bytearray(pack.read_bytes())
     damaged[len(damaged) // 2] ^= 1
     pack.write_bytes(damaged)
@@ -37,13 +37,13 @@ def cached_but_damaged_in_the_archive(cluster):
     return cells
 
 
-def test_evict_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met(cluster):
+def test_evict_loses_no_chunk_whose_damage_nobody_has_met(cluster):
     cells = cached_but_damaged_in_the_archive(cluster)
     cluster.run("evict", "--tier", "disk")
     assert np.array_equal(cells_or_error(cluster), cells)
 
 
-def test_readers_do_not_evict_the_last_copy_of_a_chunk_whose_damage_nobody_has_met(make_cluster):
+def test_readers_lose_no_chunk_whose_damage_nobody_has_met(make_cluster):
     cluster = make_cluster(nodes=2, memory="16MiB", disk="16MiB", scrub_rate="10KiB/s")
     other = cluster.connect().create_array("b", (128, 256, 256), "float64", chunks=(1, 256, 256))
     for step in range(len(other)):
@@ -60,12 +60,7 @@ def test_readers_do_not_evict_the_last_copy_of_a_chunk_whose_damage_nobody_has_m
     assert np.array_equal(cells_or_error(cluster), cells)
 
 
-@pytest.mark.xfail(
-    reason="the journal takes the cache's room without reading the archive",
-    raises=upwell.DataLoss,
-    strict=False,
-)
-def test_a_full_cache_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met(make_cluster):
+def test_a_full_cache_loses_no_chunk_whose_damage_nobody_has_met(make_cluster):
     cluster = make_cluster(nodes=2, memory="16MiB", disk="16MiB", scrub_rate="10KiB/s")
     cells = cached_but_damaged_in_the_archive(cluster)
     other = cluster.connect().create_array("b", (128, 256, 256), "float64", chunks=cells.shape)

@@ -83,7 +83,7 @@ def test_repair_rebuilds_an_index_from_the_packs(cluster):
     cluster.run("flush")
     cluster.run("evict", "--tier", "disk")
     cluster.down()
-    *pages, _pack = sorted(
+    *pages, _pack, _parity = sorted(
         (cluster.dir / "archive/shards/0").iterdir(), key=lambda p: p.stat().st_size
     )
     for page in pages:

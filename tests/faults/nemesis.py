@@ -305,13 +305,18 @@ class Nemesis(Swaps, Machines):
     def corrupt_archive(self):
         """The operator then restores the objects."""
         objects = self.cluster.dir.glob("archive/shards/*/*")
-        damage = {path: self.scatter(path, 3) for path in objects if self.rng.random() < 0.3}
-        for path, offsets in damage.items():
-            flip_bytes(path, offsets)
+        sound = {}
+        for path in objects:
+            if self.rng.random() < 0.3:
+                with contextlib.suppress(FileNotFoundError):
+                    sound[path] = path.read_bytes()
+                    flip_bytes(path, self.scatter(path, 3))
         self.cluster.run("evict", "--tier=disk", check=False)
         self.linger()
-        for path, offsets in damage.items():
-            flip_bytes(path, offsets)
+        # Not by flipping them back, since the nodes may have rebuilt some.
+        for path, contents in sound.items():
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                file.write(contents)
 
     def mislay_archive_objects(self):
         """Writes to their chunks go on, and are archived. The operator then finds the objects."""

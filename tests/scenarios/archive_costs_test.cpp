@@ -51,6 +51,13 @@ class BulkLoad : public testing::TestWithParam<std::int64_t> {
     return world_.now() - began;
   }
 
+  std::int64_t ParityBytes() {
+    std::int64_t bytes = 0;
+    const ClusterStatus status = *world_.Run(GetStatus(client_));
+    for (const NodeStatus& node : status.nodes) bytes += node.counters.at("archive_parity_bytes");
+    return bytes;
+  }
+
   Scenario scenario_;
   World& world_ = scenario_.world;
   Client& client_ = scenario_.testbed.client;
@@ -64,9 +71,13 @@ TEST_P(BulkLoad, SlowsToTheArchivesRateWithoutStopping) {
   const std::int64_t steps = 160 * kMiB / step_bytes_;
   for (std::int64_t step = 0; step < steps && !HasFailure(); ++step) EXPECT_LT(Write(step), 8s);
   const Duration began = world_.now();
+  const std::int64_t parity_before = ParityBytes();
   for (std::int64_t step = steps; step < 2 * steps && !HasFailure(); ++step)
     EXPECT_LT(Write(step), 8s);
-  EXPECT_NEAR(Seconds(world_.now() - began), 160, 20);
+  const double parity_mib = static_cast<double>(ParityBytes() - parity_before) / kMiB;
+  EXPECT_NEAR(Seconds(world_.now() - began), 160 + parity_mib, 20);
+  // A slice has time for only two of the large chunks.
+  EXPECT_LT(parity_mib / 160, step_bytes_ < kMiB ? 0.2 : 0.55);
 }
 
 INSTANTIATE_TEST_SUITE_P(SmallAndLargeWrites, BulkLoad, testing::Values(384 * kKiB, 3 * kMiB));
@@ -119,7 +130,8 @@ TEST_P(BulkLoad, UploadsWhatABacklogOverwritesOnlyOnce) {
   world_.RunFor(2min);
   scenario_.cluster.archive.conditions.away = false;
   world_.Run(scenario_.testbed.Flush());
-  EXPECT_LT(scenario_.cluster.archive.bytes_written, 15 * kMiB);
+  EXPECT_LT(scenario_.cluster.archive.bytes_written - ParityBytes(), 15 * kMiB);
+  EXPECT_LT(ParityBytes(), 15 * kMiB / 6);
 }
 
 TEST_P(BulkLoad, SlowsWithoutFailingOnFileSystemsFarSmallerThanTheSetting) {
@@ -384,13 +396,15 @@ TEST(SmallPacks, AreJoinedAsALightWriterGoesOn) {
     scenario.world.Run(scenario.testbed.Flush());
   }
   scenario.world.RunFor(1min);
-  const auto in_shard = [](const auto& object) { return object.first.starts_with("shards/"); };
+  const auto in_shard = [](const auto& object) {
+    return ParseObjectName(object.first).has_value();
+  };
   EXPECT_LT(std::ranges::count_if(scenario.cluster.archive.objects, in_shard), 45);
   EXPECT_EQ(scenario.Finish(), "");
 }
 
-// Each checkpoint stores a pack and two objects of pages for each shard.
-TEST(Requests, AreFiveForEachShardsUpdateAndAboutOneForEachPulse) {
+// Each checkpoint stores a pack, its parity and two objects of pages for each shard.
+TEST(Requests, AreSixForEachShardsUpdateAndAboutOneForEachPulse) {
   NodeOptions options = Scenario::Nodes(3);
   options.shards = 20;
   Scenario scenario(options);
@@ -408,7 +422,7 @@ TEST(Requests, AreFiveForEachShardsUpdateAndAboutOneForEachPulse) {
   };
   scenario.world.RunFor(1h);
   EXPECT_LT(billed_in_ten_minutes(false), 300 * 8 / 5);
-  EXPECT_LT(billed_in_ten_minutes(true), 30 * 20 * 5 + 1100);
+  EXPECT_LT(billed_in_ten_minutes(true), 30 * 20 * 6 + 1100);
 }
 
 }  // namespace

@@ -354,6 +354,7 @@ TEST(Scrub, PassesOnceAPeriodAtItsRate) {
   NodeOptions options = Scenario::Nodes(3);
   options.scrub_period = 10min;
   options.scrub_rate_bytes_per_s = 64 * kKiB;  // About one request a second.
+  options.limits.parity.least_pack_bytes = 1;  // So that there are enough objects to take a while.
   Scenario scenario(options);
   const SimArchive& archive = scenario.cluster.archive;
   scenario.world.Run(scenario.testbed.Flush());

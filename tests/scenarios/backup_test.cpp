@@ -48,9 +48,15 @@ class Backups : public testing::Test {
   }
   static std::string& LargestIn(SimArchive& archive) {
     const auto size = [](const auto& object) {
-      return object.first.starts_with("shards/") ? object.second.size() : 0;
+      return ParseObjectName(object.first) ? object.second.size() : 0;
     };
     return std::ranges::max_element(archive.objects, {}, size)->second;
+  }
+  // So that one damaged pack is a loss.
+  void SpoilParity() {
+    for (auto& [name, bytes] : scenario.cluster.archive.objects) {
+      if (name.ends_with(".parity")) bytes[0] ^= 1;
+    }
   }
 
   Scenario scenario{Scenario::Nodes(3)};
@@ -160,6 +166,7 @@ TEST_F(Backups, DamageInTheArchiveFailsItAndLeavesTheLastOneWhole) {
   const Version first = Run()->version;
   Rewrite();
   world.RunFor(2s);
+  SpoilParity();
   LargestIn(scenario.cluster.archive)[20] ^= 1;
   EXPECT_EQ(Run().code(), Code::kDataLoss);
   EXPECT_EQ(Restore()->version, first);
@@ -177,6 +184,7 @@ class BackupsOfDamage : public Backups {
 
   // Write-back then archives what is left of each chunk, and holds the pack.
   void CutThePackAndWriteIntoItsChunks() {
+    SpoilParity();
     LargestIn(scenario.cluster.archive).resize(1);
     for (std::int64_t y = 0; y < 10; y += 2) {
       const Box row{{0, 2}, {y, y + 1}, {0, 16}};

@@ -19,6 +19,7 @@ class LastCopy : public testing::Test {
     options.shards = 1;
     options.scrub_period = scrub_period;
     options.scrub_rate_bytes_per_s = 0;
+    options.limits.parity.enabled = false;  // So that one bad object stands for two of a set.
     return options;
   }
 
@@ -99,14 +100,6 @@ TEST_F(LastCopy, OfAPackThatCannotBeReadIsArchivedAgain) {
 TEST_F(LastCopy, OfAMissingPackOutlastsAnEvictionAsSoonAsTheLossIsKnown) {
   archive_.objects.erase(FirstImage().object);
   EXPECT_GT(CountLosses(), 0U);
-  EvictAll();
-  world_.RunFor(10s);
-  ExpectWholeInTheArchive();
-}
-
-TEST_F(LastCopyInOnePass, OutlastsAnEvictionThatIsTheFirstToMeetTheDamage) {
-  world_.RunFor(5min);
-  FlipFirstImage();
   EvictAll();
   world_.RunFor(10s);
   ExpectWholeInTheArchive();

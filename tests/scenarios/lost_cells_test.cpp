@@ -29,6 +29,7 @@ class LostCells : public testing::Test {
     NodeOptions options = Scenario::Nodes(2);
     options.disk_bytes = 640 * kKiB;
     options.shards = 1;
+    options.limits.parity.enabled = false;  // So that one bad object stands for two of a set.
     return options;
   }
 
@@ -38,7 +39,6 @@ class LostCells : public testing::Test {
   }
 
   Status Write(const Box& box) { return scenario_.Await(scenario_.Write(user_, box)); }
-  // Before the archive is harmed, since an eviction keeps the last sound copy.
   void EmptyCaches() { EXPECT_TRUE(world_.Run(Evict(testbed_.client, true)).ok()); }
   Status ReadCold(const Box& box) {
     EmptyCaches();

@@ -73,6 +73,7 @@ TEST_P(ScrubReport, LastsAsLongAsTheDamage) {
   NodeOptions options = Scenario::Nodes(3);
   options.scrub_period = 3h;
   options.scrub_rate_bytes_per_s = 400;
+  options.limits.parity.enabled = false;  // Or it would mend the damage.
   Scenario scenario(options);
   World& world = scenario.world;
   SimArchive& archive = scenario.cluster.archive;

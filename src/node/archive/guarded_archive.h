@@ -33,15 +33,12 @@ class GuardedArchive final : public ScheduledArchive {
   bool Hangs(const std::string& name) const override { return !hung_reads_.Check(name).ok(); }
   Duration longest_hang() const override { return hung_reads_.longest_hang(); }
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
+  Task<Result<std::vector<ObjectEntry>>> ListToRead(std::string folder) override;
   Task<Status> Remove(std::string name) override;
   Task<std::optional<std::int64_t>> FreeBytes() override { return store_.FreeBytes(); }
 
   // Removes an object that this node uploaded for a root which it never proposed.
   Task<Status> Discard(std::string name);
-
-  // As `List`, but an archive that takes no writes is listed without proof that the listing is its
-  // own. Nothing may be deleted or rebuilt on its word.
-  Task<Result<std::vector<ObjectEntry>>> ListToRead(std::string folder);
 
   // The puts into a folder while this is kept. They count only once `PulseKeeper` confirms them.
   struct Uploads {

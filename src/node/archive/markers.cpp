@@ -44,6 +44,8 @@ Markers::Markers(std::span<const ObjectEntry> entries, std::uint64_t cluster_id)
       owner = {};
     }
   }
+  // Its pulses name the cluster too, so the loss of the marker alone stops nothing.
+  if (owner.code() == Code::kNotFound && !pulses.empty()) owner = {};
 }
 
 bool Markers::Has(Pulse pulse) const { return std::ranges::count(pulses, pulse) > 0; }

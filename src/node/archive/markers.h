@@ -36,8 +36,8 @@ std::string AnchorName(const pb::Found& found, Version pulse);
 struct Markers {
   Markers(std::span<const ObjectEntry> entries, std::uint64_t cluster_id);
 
-  // Fails with kNotFound if there is no marker, as when the archive is not mounted, and with
-  // kPermissionDenied if it is another cluster's.
+  // Fails with kNotFound if there is no marker or pulse, as when the archive is not mounted, and
+  // with kPermissionDenied if it is another cluster's.
   Status owner;
   std::vector<Pulse> pulses;  // Of all the cluster's lives, oldest first.
 

@@ -43,6 +43,9 @@ struct NodeLimits {
   std::size_t helped_shards = 256;
   // In each page of the archive's index that this node writes.
   std::size_t index_page_rows = ArchiveIndex::kPageRows;
+  // Without it, the node stores no parity and mends no pack. Its reads still use the parity that
+  // there is.
+  ParityOptions parity;
   // In each page of parts, and of links, in a manifest that this node writes.
   std::size_t manifest_page_bytes = 64 * kKiB;
   int manifest_page_links = 32;

@@ -79,35 +79,18 @@ Answered<WarmMethod> Inspector::Warm(const pb::WarmRequest& request) {
 Answered<EvictMethod> Inspector::Evict(const pb::EvictRequest& request) {
   Answer<pb::EvictResponse> answer;
   if (request.disk()) {
-    co_await images_.sources().Forget();
-    const MonotonicTime until = request.has_after() ? Now() + kSlice : kNever;
-    ChunkKey after = Decode(request.after());
-    const auto work = [&](std::size_t /*worker*/) -> Task<Status> {
-      do {
-        const std::vector<ChunkKey> next = tiers_.disk().KeysAfter(after, 1);
-        if (next.empty()) break;
-        after = next.front();
-        UPWELL_CO_TRY(co_await DropIfArchived(after));
-        co_await Yield();
-      } while (Now() < until);
-      co_return Status();
-    };
-    UPWELL_CO_TRY(co_await ForEach(kLoadsAtOnce, kLoadsAtOnce, work));
-    if (!tiers_.disk().KeysAfter(after, 1).empty()) {
-      Encode(after, answer.message.mutable_after());
+    if (request.has_after() && scrubber_.AwaitsParity()) {
+      co_await Sleep(kSlice);
+      answer.message.mutable_after();
       co_return answer;
     }
+    co_await images_.sources().Forget();
+    // The index stays in memory too.
+    co_await tiers_.disk().DropIf([](const ChunkKey& chunk) { return !PageCopies::IsPage(chunk); });
   }
   tiers_.memory().DropIf([](const ChunkKey& /*chunk*/) { return true; });
   co_await tiers_.memory().AwaitDrops();
   co_return answer;
-}
-
-Task<Status> Inspector::DropIfArchived(ChunkKey chunk) {
-  if (PageCopies::IsPage(chunk)) co_return Status();  // The index stays in memory too.
-  UPWELL_CO_LET(last, co_await scrubber_.HasLastCopy(chunk));
-  if (!last && !tiers_.disk().IsProtected(chunk)) tiers_.disk().Drop(chunk);
-  co_return Status();
 }
 
 Task<bool> Inspector::IsWarm(const ArrayEntry& array, ChunkKey chunk, Tier tier) {

@@ -20,7 +20,6 @@ class Inspector {
   Answered<EvictMethod> Evict(const pb::EvictRequest& request);
 
  private:
-  Task<Status> DropIfArchived(ChunkKey chunk);
   Task<bool> IsWarm(const ArrayEntry& array, ChunkKey chunk, Tier tier);
   Task<Status> Load(const ArrayEntry& array, ChunkKey chunk, Tier tier);
 

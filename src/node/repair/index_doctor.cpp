@@ -113,8 +113,13 @@ Task<Result<IndexDoctor::Damage>> IndexDoctor::Look(ShardId shard, bool whole_in
 }
 
 Task<Status> IndexDoctor::FindMissing(const ShardRoot& root, bool whole_index, Damage& damage) {
-  UPWELL_CO_LET(missing, co_await index_.MissingObjects(root));
-  std::set<std::string> objects(missing.begin(), missing.end());
+  UPWELL_CO_LET(missing, co_await index_.MissingWithoutTwins(root));
+  std::set<std::string> objects;
+  for (const std::string& object : missing) {
+    const Status mended = co_await rescuer_.parity().Mend(object);
+    if (mended.code() == Code::kUnavailable) co_return mended;
+    if (!mended.ok()) objects.insert(object);
+  }
   const std::string nowhere = ObjectName(root.shard, kNowhere.object);
   if (whole_index) objects.insert(nowhere);
   for (ChunkKey after; !objects.empty();) {

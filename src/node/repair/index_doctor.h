@@ -29,7 +29,7 @@ class IndexDoctor {
 
   Task<> Run();
 
-  // Reads the shard's whole index, and lists its objects. Reads no image.
+  // Reads the shard's whole index, and lists its objects. Reads images only to rebuild a pack.
   Task<Result<Damage>> Examine(ShardId shard);
   // Checks both copies of every page, and rebuilds the index unless all is well.
   Task<Status> Repair(ShardId shard);

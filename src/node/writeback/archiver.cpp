@@ -81,7 +81,7 @@ Task<> Archiver::ArchiveShard(ShardId shard) {
 Task<Status> Archiver::ArchiveAhead(ShardId shard) {
   const std::vector<ReadableView> views = ViewsOf(log_.state());
   const ShardRoot base = log_.RootOf(shard);
-  UPWELL_CO_LET(slice, co_await packer_.NextSlice(base, views.back(), SliceBytes()));
+  UPWELL_CO_LET(slice, co_await packer_.NextSlice(base, views.back(), SliceBytes(), FillsSets()));
   if (slice.through == views.back().version || log_.RootOf(shard).revision != base.revision)
     co_return Status();
   co_return co_await ArchiveSlice(shard, views);
@@ -105,7 +105,7 @@ Task<Result<RootWriter::WrittenBack>> Archiver::AddSlice(ShardUpdate& update, co
   std::int64_t bytes = 0;
   do {
     const std::int64_t wanted = bytes + SliceBytes();
-    UPWELL_CO_LET(slice, co_await packer_.NextSlice(base, views.back(), wanted));
+    UPWELL_CO_LET(slice, co_await packer_.NextSlice(base, views.back(), wanted, FillsSets()));
     const bool stalls = slice.early_end != Version{} && slice.bytes > BytesIn(kLongestStall);
     const bool cut = stalls && writers_wait_;
     if (cut) slice.through = slice.early_end;
@@ -141,6 +141,9 @@ Task<Status> Archiver::UnlessItStalls(Task<Status> work, std::int64_t bytes) con
 std::int64_t Archiver::BytesIn(Duration time) const {
   return static_cast<std::int64_t>(window_.rate_bytes_per_s() * Seconds(time)) / std::ssize(busy_);
 }
+
+// A slice of one chunk is uploaded twice. But with a backlog, longer ones would stall writers.
+bool Archiver::FillsSets() const { return options_.limits.parity.enabled && !HasBacklog(); }
 
 std::int64_t Archiver::SliceBytes() const {
   const bool billed = archive_.is_billed();

@@ -45,6 +45,7 @@ class Archiver {
                                                  const std::vector<ReadableView>& views);
   Task<Status> UnlessItStalls(Task<Status> work, std::int64_t bytes) const;
   std::int64_t BytesIn(Duration time) const;
+  bool FillsSets() const;
   std::int64_t SliceBytes() const;
 
   const LogView& log_;

@@ -67,6 +67,8 @@ Task<> Collector::Run() {
       Collected& last = collected[shard];
       if (last.revision != revision)
         last = {revision, Now(), Now(), last.rested, last.done, last.freed};
+      if (index_.shards_with_new_sets().erase(shard) > 0)
+        last = {revision, Now(), Now(), last.rested, {}, kLatest};
       if (Now() < std::max(last.again, last.rested)) continue;
       // Trials of the archive leave their probes in the first shard's folder, even if it has never
       // held cells. A listing removes them.
@@ -92,6 +94,7 @@ Task<> Collector::Run() {
         troubles_[shard] = done.status();
       }
       if (!done.ok()) continue;
+      if (!done->parity.empty()) index_.shards_that_want_sets().insert(shard);
       // A shard that takes no writes would keep the root of an abandoned rebuild for ever.
       if (done->met_rebuild) (void)co_await roots_.FenceRebuilds(root);
       if (spared != Version{}) last.first = Now();

@@ -34,10 +34,12 @@ std::pair<std::size_t, std::int64_t> JobsWithin(std::span<const ImagePacker::Job
 
 Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardRoot root,
                                                         const ReadableView& last_view,
-                                                        std::int64_t bytes) const {
+                                                        std::int64_t bytes, bool fill_set) const {
+  const std::int64_t least_pack_bytes = tiers_.index().parity().least_pack_bytes;
   struct Chunks {
     std::int64_t begun_bytes = 0;  // Of those that a commit is the first to write, and the last.
     std::int64_t ended_bytes = 0;
+    std::int64_t set_bytes = 0;  // Of the latter, with no chunk counting for more than a pack.
     std::int64_t open_dropped =
         0;  // Dropped chunks that it begins to need a base for, less those that it ends.
   };
@@ -53,6 +55,8 @@ Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardRoot root,
     if (last_view.Sees(chunk)) {
       commits[first].begun_bytes += all.front().array().layout->chunk_bytes();
       commits[last].ended_bytes += all.front().array().layout->chunk_bytes();
+      commits[last].set_bytes +=
+          std::min(all.front().array().layout->chunk_bytes(), least_pack_bytes);
     } else if (!Sabotaged("slice-dropped-chunk")) {
       Version before{};
       for (const DirtyPiece& piece : std::span(all.begin(), after)) {
@@ -81,8 +85,10 @@ Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardRoot root,
   };
   for (const auto& [version, chunks] : commits) {
     sum = {sum.begun_bytes + chunks.begun_bytes, sum.ended_bytes + chunks.ended_bytes,
-           sum.open_dropped + chunks.open_dropped};
-    if (sum.ended_bytes >= bytes && sum.open_dropped == 0 && version != commits.rbegin()->first &&
+           sum.set_bytes + chunks.set_bytes, sum.open_dropped + chunks.open_dropped};
+    const bool set_is_full = sum.set_bytes >= kUsualSetPacks * least_pack_bytes;
+    if (sum.ended_bytes >= bytes && (set_is_full || !fill_set) && sum.open_dropped == 0 &&
+        version != commits.rbegin()->first &&
         sum.begun_bytes - sum.ended_bytes <= sum.ended_bytes / kRepeatedUploadsDivisor) {
       co_return ending_at(version);
     }
@@ -128,7 +134,7 @@ Task<Status> ImagePacker::AddImages(ShardUpdate& update, UploadWindow& window,
     const std::int64_t most = std::max(pack_bytes_, one);
     const std::int64_t size = std::max(JobsWithin(jobs, most).second, kLeastPackBytes);
     const std::int64_t memory = std::min(2 * size, most + std::max(most / 4, one));
-    UPWELL_CO_TRY(update.SendPack());
+    UPWELL_CO_TRY(update.SendPack(jobs.size()));
     const Turn turn = co_await window.Take(first, size, memory);
     update.KeepForPack(turn);
     std::int64_t chunk_bytes = 0;
@@ -165,7 +171,7 @@ Task<Status> ImagePacker::AddBatch(ShardUpdate& update, std::span<const Job> job
 }
 
 Task<> ImagePacker::KeepOnDisk(Job job, Bytes block, Turn /*turn*/) {
-  co_await tiers_.disk().Offer(job.chunk, job.version, std::move(block));
+  co_await tiers_.disk().Put(job.chunk, job.version, std::move(block));
 }
 
 // A base shares the archive with readers like any load. A source is never waited for.

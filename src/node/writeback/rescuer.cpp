@@ -24,7 +24,8 @@ Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& runtim
       caller_(caller),
       repaired_images_(counters["repaired_images"]),
       tiers_(tiers),
-      roots_(roots) {
+      roots_(roots),
+      parity_(log, options, roots.archive(), counters, tiers) {
   roots.AddToEachWriteBack(std::bind_front(&Rescuer::AddCopies, this));
   tiers.disk().Protect([this](const ChunkKey& chunk) {
     return HasCase(chunk) || log_.state().damaged.contains({chunk, Version{}, LostPiece::kImage});
@@ -32,6 +33,8 @@ Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& runtim
 }
 
 Task<> Rescuer::Run() {
+  Scope scope;
+  scope.Spawn(parity_.Run());
   for (;; co_await Sleep(options_.upkeep_period)) {
     while (cases_.empty()) co_await news_.Wait();
     std::set<ShardId> shards;
@@ -87,7 +90,7 @@ Task<Bytes> Rescuer::FromDisk(const ArchivedImage& image) {
   co_return Bytes();
 }
 
-// From memory, or from the disk of another node of the shard.
+// From memory, from the disk of another node of the shard, or from the rest of its pack's set.
 Task<Bytes> Rescuer::FromElsewhere(ShardId shard, const ArchivedImage& image) {
   const auto array = log_.state().catalog->FindReadable(image.chunk);
   if (array == nullptr) co_return Bytes();
@@ -109,7 +112,8 @@ Task<Bytes> Rescuer::FromElsewhere(ShardId shard, const ArchivedImage& image) {
                                                               Now() + options_.failure_timeout);
     if (reply.ok() && IsCopyOf(image, reply->cells)) co_return reply->cells;
   }
-  co_return Bytes();
+  const Result<Bytes> rebuilt = co_await tiers_.parity().RebuildBlock(image);
+  co_return rebuilt.ok() ? *rebuilt : Bytes();
 }
 
 // A remnant keeps its version when it is mended, so a cache may have an earlier state of it.

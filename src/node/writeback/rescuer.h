@@ -1,9 +1,10 @@
-// Archives an image again from a cache, when the archive's copy is missing or damaged.
+// Archives an image again from a cache, when its pack is bad and cannot be rebuilt.
 #pragma once
 
 #include <map>
 
 #include "base/counters.h"
+#include "node/writeback/parity_keeper.h"
 #include "node/writeback/root_writer.h"
 #include "rpc/caller.h"
 
@@ -35,6 +36,9 @@ class Rescuer {
   // Archives the shard's copies now. Fails with kOutdated while it is being written back.
   Task<Status> Rescue(ShardId shard);
 
+  // The first resort. It runs with this.
+  ParityKeeper& parity() { return parity_; }
+
   const Cases& cases() const { return cases_; }
   bool HasCase(const ChunkKey& chunk) const;
 
@@ -54,6 +58,7 @@ class Rescuer {
   std::int64_t& repaired_images_;
   TierManager& tiers_;
   RootWriter& roots_;
+  ParityKeeper parity_;
   Cases cases_;
   Semaphore turn_{1};
   Signal news_;

@@ -8,6 +8,7 @@ namespace upwell {
 namespace {
 
 constexpr std::int64_t kMaxPackBytes = 64 * kMiB;
+constexpr std::int64_t kOpenSets = 4;  // Of the largest packs. Their sums take memory.
 constexpr int kMaxTidyRounds = 16;
 constexpr std::size_t kDiscardsAtOnce = 16;
 // An upload is worth a few tries at logging its root, for as long as an election takes.
@@ -54,6 +55,8 @@ RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender&
       tiers_(tiers),
       pack_bytes_(std::min(kMaxPackBytes, tiers.memory().share_bytes(MemoryUse::kWriteBack) / 8)) {
   tiers.index().compacting().SetCapacity(2 * pack_bytes_);
+  tiers.index().parity() = options.limits.parity;
+  tiers.index().open_sets().SetCapacity(kOpenSets * pack_bytes_);
 }
 
 Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views,

@@ -1,6 +1,5 @@
 #include "node/writeback/scrubber.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "node/archive/recovery_points.h"
@@ -82,16 +81,11 @@ Task<> Scrubber::ScrubRecoveryPoint() {
 }
 
 Task<> Scrubber::Run() {
-  // The index's pages have twins, and the cells of attached files are not in the archive.
-  const auto is_archived = [this](const ChunkKey& chunk) {
-    return !PageCopies::IsPage(chunk) && tiers_.disk().VersionOf(chunk) != Version{};
-  };
-  tiers_.disk().CheckBeforeEviction({is_archived, std::bind_front(&Scrubber::HasLastCopy, this)});
-  const absl::Cleanup stopped = [this] { tiers_.disk().CheckBeforeEviction({}); };
   Scope scope;
   scope.Spawn(ScrubJournal());
   scope.Spawn(ScrubRecoveryPoint());
   scope.Spawn(RecheckLosses());
+  scope.Spawn(LookIntoDamagedPacks());
   for (std::map<ShardId, MonotonicTime> due;;) {
     co_await Sleep(kRest);
     pass_began_ = Now();
@@ -106,7 +100,7 @@ Task<> Scrubber::Run() {
       if (!(co_await archive_.Enter()).ok()) break;  // An outage must not use up the pass.
       due[shard] = Now() + options_.scrub_period;
       const Status index = co_await ScrubIndex(shard);
-      const Status images = co_await ScrubImages(shard);
+      const Status images = co_await ScrubPacks(shard);
       if (!index.ok() || !images.ok())
         due[shard] = Now() + options_.scrub_period / kRetriesPerPeriod;
     }
@@ -162,7 +156,73 @@ Task<Status> Scrubber::RenewPages(ShardId shard, IndexScrub& scrub) {
   co_return Status();
 }
 
-Task<Status> Scrubber::ScrubImages(ShardId shard) {
+// Whole objects are checked, since damage to bytes that are dead would spoil a set too. Images are
+// then read only from the packs which that has not shown to be sound.
+Task<Status> Scrubber::ScrubPacks(ShardId shard) {
+  const auto pace = [this](std::int64_t bytes) {
+    scrubbed_bytes_ += bytes;
+    return AwaitTurn(bytes);
+  };
+  const Result<std::set<std::string>> sound = co_await parity_.Scrub(shard, pace);
+  const auto check = [&](const ShardRoot& root, const ArchivedImage& image) -> Task<Status> {
+    if (!sound.ok() || !sound->contains(image.object)) {
+      const Status status = co_await ScrubImageToTheEnd(root, image);
+      co_await AwaitTurn(image.size_bytes);
+      co_return status;
+    }
+    if (tiers_.disk().VersionOf(image.chunk) != image.version) co_return Status();
+    co_await CheckCachedBlock(image);
+    co_await Sleep(TimeFor(image.size_bytes, kJournalBytesPerS));
+    co_return Status();
+  };
+  UPWELL_CO_TRY(co_await ScrubImages(shard, check));
+  co_return sound.status();
+}
+
+// Caches may still have their images, so these packs do not wait for the next pass.
+Task<> Scrubber::LookIntoDamagedPacks() {
+  for (auto& packs = parity_.beyond_repair();; co_await Sleep(options_.upkeep_period)) {
+    for (const auto& [shard, name] : std::set(packs)) {
+      std::ignore = co_await Evacuate(shard, name);  // The keeper will name it again.
+      packs.erase({shard, name});
+    }
+  }
+}
+
+// A damaged pack gets no parity, so its sound images move to one that does.
+Task<Status> Scrubber::Evacuate(ShardId shard, std::string pack) {
+  std::vector<ChunkKey> chunks;
+  const auto check = [&](const ShardRoot& root, const ArchivedImage& image) -> Task<Status> {
+    if (image.object != pack) co_return Status();
+    if (chunks.empty() || chunks.back() != image.chunk) chunks.push_back(image.chunk);
+    co_return co_await ScrubImageToTheEnd(root, image);
+  };
+  UPWELL_CO_TRY(co_await ScrubImages(shard, check));
+  if (chunks.empty()) co_return Status();
+  UPWELL_CO_TRY(co_await rescuer_.Rescue(shard));
+  const ShardRoot root = log_.RootOf(shard);
+  std::vector<ArchivedImage> left;
+  for (const ChunkKey& chunk : chunks) {
+    UPWELL_CO_LET(images, co_await tiers_.index().Find(root, chunk));
+    for (const ArchivedImage& image : images) {
+      if (image.object == pack && !lost_chunks_.contains({shard, chunk})) left.push_back(image);
+    }
+  }
+  const auto move = [&](ShardUpdate& update) -> Task<Status> {
+    for (const ArchivedImage& image : left) {
+      const Result<Bytes> block = co_await tiers_.ReadBlock(image.chunk, image);
+      if (IsLoss(block.code())) continue;
+      UPWELL_CO_TRY(block);
+      UPWELL_CO_TRY(co_await update.Add(image.chunk, image.version, *block));
+    }
+    co_return Status();
+  };
+  if (!left.empty()) UPWELL_CO_TRY(co_await roots_.Repair(root, move));
+  tiers_.index().shards_that_want_sets().insert(shard);
+  co_return Status();
+}
+
+Task<Status> Scrubber::ScrubImages(ShardId shard, Check check) {
   Status unchecked;
   for (ChunkKey after; log_.Owns(shard);) {
     const ShardRoot root = log_.RootOf(shard);
@@ -176,15 +236,15 @@ Task<Status> Scrubber::ScrubImages(ShardId shard) {
       if (log_.RootOf(shard).revision != root.revision && image.chunk != after) break;
       after = image.chunk;
       if (image.size_bytes == 0) continue;
-      const Status status = co_await ScrubImageToTheEnd(root, image);
+      const Status status = co_await check(root, image);
       if (status.code() == Code::kDataLoss) {
         if (lost_chunks_.size() < kMaxLostChunks) lost_chunks_.emplace(shard, image.chunk);
         trouble_ = status;
       } else if (!status.ok()) {
         unchecked = status;
       }
-      co_await AwaitTurn(image.size_bytes);
     }
+    co_await Yield();
   }
   co_return unchecked;
 }
@@ -207,22 +267,31 @@ Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& im
   if (log_.state().catalog->FindReadable(image.chunk) == nullptr) co_return Status();
   const Status stored = co_await CheckBlocks(image);
   if (!IsLoss(stored.code())) co_return stored;
+  const Status mended = co_await parity_.Mend(image.object);
+  if (mended.ok()) co_return Status();
   if (co_await rescuer_.Secure(root.shard, image)) {
     spdlog::warn("{}; uploading it again from the disk cache", stored.message());
     co_return Status();
   }
+  if (mended.code() == Code::kUnavailable) co_return mended;
   (void)co_await RebuildIfLayout(root.shard, image);  // The next recheck tries again.
   co_return Error(Code::kDataLoss, "{}", stored.message());
 }
 
-// Drops the cached block if it is damaged, and gives the state of the archived one.
-Task<Status> Scrubber::CheckBlocks(const ArchivedImage& image) {
-  const auto permit = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, 2 * image.size_bytes);
+// Drops it if it is damaged.
+Task<> Scrubber::CheckCachedBlock(const ArchivedImage& image) {
+  const auto permit = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, image.size_bytes);
   const auto cached = co_await tiers_.disk().Get(image.chunk, image.version);
   if (cached.ok() && !VerifyBlock(*cached, ImageSeal(image.chunk, image.version)).ok())
     tiers_.disk().Drop(image.chunk);
+}
+
+// Gives the state of the archived block.
+Task<Status> Scrubber::CheckBlocks(const ArchivedImage& image) {
+  co_await CheckCachedBlock(image);
+  const auto permit = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, image.size_bytes);
   scrubbed_bytes_ += image.size_bytes;
-  co_return (co_await tiers_.FetchBlock(image.chunk, image)).status();
+  co_return (co_await tiers_.ReadBlock(image.chunk, image)).status();
 }
 
 // The log marks the steps of a layout as unbuilt when it lists one of their chunks as lost.
@@ -278,24 +347,6 @@ Task<Status> Scrubber::RecheckChunk(ShardId shard, ChunkKey chunk) {
     if (image.size_bytes > 0) UPWELL_CO_TRY(co_await ScrubImage(root, image));
   }
   co_return Status();
-}
-
-Task<Result<bool>> Scrubber::HasLastCopy(ChunkKey chunk) {
-  while (const auto array = log_.state().catalog->FindReadable(chunk)) {
-    const ShardRoot root = log_.RootOf(array->layout->ShardOf(chunk));
-    const auto images = co_await tiers_.index().Find(root, chunk);
-    Status stored = images.status();
-    for (const ArchivedImage& image : images.ok() ? *images : std::vector<ArchivedImage>()) {
-      if (image.size_bytes == 0 || tiers_.disk().VersionOf(chunk) != image.version) continue;
-      stored = co_await tiers_.CheckBlock(chunk, image);
-      if (IsLoss(stored.code()) && log_.Owns(root.shard)) rescuer_.Note(root.shard, image);
-    }
-    if (stored.ok()) break;
-    if (!IsLoss(stored.code())) co_return stored;
-    // An older root's objects may have been collected.
-    if (log_.RootOf(root.shard).revision == root.revision) co_return true;
-  }
-  co_return false;
 }
 
 }  // namespace upwell

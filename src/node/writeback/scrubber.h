@@ -16,9 +16,9 @@
 
 namespace upwell {
 
-// A damaged piece is fetched from a peer. A damaged image in the archive goes to the rescuer, if a
-// cache has it, or is built again if it is a second layout's. An index page or a
-// recovery point is stored again from its twin. It passes over each shard at most once in
+// A damaged piece is fetched from a peer, and a damaged pack is rebuilt from its set. Failing that,
+// its images go to the rescuer, or are built again if they are a second layout's. An index page or
+// a recovery point is stored again from its twin. It passes over each shard at most once in
 // `scrub_period`, and gives way to all other transfers.
 class Scrubber {
  public:
@@ -37,6 +37,7 @@ class Scrubber {
         images_(images),
         roots_(roots),
         rescuer_(rescuer),
+        parity_(rescuer.parity()),
         appender_(appender) {}
 
   Task<> Run();
@@ -48,19 +49,24 @@ class Scrubber {
   // Some of the chunks whose archived image it found damaged, with no other copy.
   const std::set<std::pair<ShardId, ChunkKey>>& lost_chunks() const { return lost_chunks_; }
 
-  // Checks the chunk's images now. Fails with kDataLoss if one is bad, and no cache has it.
+  // Checks the chunk's images now. Fails with kDataLoss if one is bad, and nothing else has it.
   Task<Status> RecheckChunk(ShardId shard, ChunkKey chunk);
 
-  // Reads from the archive what the disk cache has of the chunk, and gives true if that is bad.
-  // The shard's owner then archives it again. Fails while the archive is away.
-  Task<Result<bool>> HasLastCopy(ChunkKey chunk);
+  // Whether packs that have no parity are still being read. Until then, a cached block may be the
+  // only sound copy without anybody knowing.
+  bool AwaitsParity() const { return parity_.IsCatchingUp(); }
 
  private:
   Task<> ScrubJournal();
   Task<> ScrubRecoveryPoint();
   Task<Status> ScrubIndex(ShardId shard);
   Task<Status> RenewPages(ShardId shard, IndexScrub& scrub);
-  Task<Status> ScrubImages(ShardId shard);
+  Task<Status> ScrubPacks(ShardId shard);
+  using Check = std::function<Task<Status>(const ShardRoot&, const ArchivedImage&)>;
+  Task<Status> ScrubImages(ShardId shard, Check check);
+  Task<> LookIntoDamagedPacks();
+  Task<Status> Evacuate(ShardId shard, std::string pack);
+  Task<> CheckCachedBlock(const ArchivedImage& image);
   Task<Status> ScrubImageToTheEnd(ShardRoot root, const ArchivedImage& image);
   Task<Status> ScrubImage(const ShardRoot& root, const ArchivedImage& image);
   Task<Status> CheckBlocks(const ArchivedImage& image);
@@ -83,6 +89,7 @@ class Scrubber {
   const Images& images_;
   RootWriter& roots_;
   Rescuer& rescuer_;
+  ParityKeeper& parity_;
   Appender& appender_;
   std::map<ShardId, IndexScrub> lost_pages_;  // Where a scrub meets the shard's first.
   std::set<std::pair<ShardId, ChunkKey>> lost_chunks_;

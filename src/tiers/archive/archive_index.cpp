@@ -26,7 +26,12 @@ Result<std::vector<ArchivedImage>> Describe(ShardId shard,
   return images;
 }
 
-using Needs = absl::btree_map<ObjectId, std::int64_t>;  // Each with the least size that it has.
+struct Need {
+  std::int64_t size_bytes = 0;  // The least that the object has.
+  bool is_pack = false;
+  ObjectId twin = {};  // Of an object of pages. It has the same ones.
+};
+using Needs = absl::btree_map<ObjectId, Need>;
 
 // The tree of packs stands for the images, so their leaves, nearly all of the index, stay unread.
 Task<Result<Needs>> NeededObjects(PageStore& pages, ShardRoot root) {
@@ -36,8 +41,9 @@ Task<Result<Needs>> NeededObjects(PageStore& pages, ShardRoot root) {
   auto need = [&](const PageRef& page) {
     for (const BlockPlace& place : {page.place, page.twin}) {
       if (place.size_bytes == 0) continue;
-      std::int64_t& size_bytes = needed[place.object];
-      size_bytes = std::max(size_bytes, std::int64_t{place.offset} + place.size_bytes);
+      Need& known = needed[place.object];
+      known.size_bytes = std::max(known.size_bytes, std::int64_t{place.offset} + place.size_bytes);
+      known.twin = (place == page.place ? page.twin : page.place).object;
     }
   };
   need(tops.images);
@@ -56,10 +62,21 @@ Task<Result<Needs>> NeededObjects(PageStore& pages, ShardRoot root) {
         return true;
       },
       [&](const PackRow& pack) {
-        needed.try_emplace(pack.key);
+        needed[pack.key].is_pack = true;
         need(pack.listing);
       }));
   co_return needed;
+}
+
+Task<Result<Needs>> UnmetNeeds(PageStore& pages, ShardRoot root) {
+  UPWELL_CO_LET(needed, co_await NeededObjects(pages, root));
+  UPWELL_CO_LET(present, co_await pages.archive().List(ShardFolder(root.shard)));
+  for (const ObjectEntry& entry : present) {
+    const std::optional<ObjectId> object = ParseObjectName(root.shard, entry.name);
+    const auto need = object ? needed.find(*object) : needed.end();
+    if (need != needed.end() && entry.size_bytes >= need->second.size_bytes) needed.erase(need);
+  }
+  co_return std::move(needed);
 }
 
 }  // namespace
@@ -141,15 +158,19 @@ Task<Status> ArchiveIndex::TidyCopies(ShardRoot root) {
 }
 
 Task<Result<std::vector<std::string>>> ArchiveIndex::MissingObjects(ShardRoot root) {
-  UPWELL_CO_LET(needed, co_await NeededObjects(pages_, root));
-  UPWELL_CO_LET(present, co_await pages_.archive().List(ShardFolder(root.shard)));
-  for (const ObjectEntry& entry : present) {
-    const std::optional<ObjectId> object = ParseObjectName(root.shard, entry.name);
-    const auto need = object ? needed.find(*object) : needed.end();
-    if (need != needed.end() && entry.size_bytes >= need->second) needed.erase(need);
-  }
+  UPWELL_CO_LET(unmet, co_await UnmetNeeds(pages_, root));
   std::vector<std::string> missing;
-  for (const auto& [object, size_bytes] : needed) missing.push_back(ObjectName(root.shard, object));
+  for (const auto& [object, need] : unmet) missing.push_back(ObjectName(root.shard, object));
+  co_return missing;
+}
+
+Task<Result<std::vector<std::string>>> ArchiveIndex::MissingWithoutTwins(ShardRoot root) {
+  UPWELL_CO_LET(unmet, co_await UnmetNeeds(pages_, root));
+  std::vector<std::string> missing;
+  for (const auto& [object, need] : unmet) {
+    if (need.is_pack || unmet.contains(need.twin))
+      missing.push_back(ObjectName(root.shard, object));
+  }
   co_return missing;
 }
 
@@ -160,8 +181,8 @@ Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Re
   co_return images;
 }
 
-Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version spare_before,
-                                                      std::vector<ShardRoot> earlier) {
+Task<Result<ArchiveIndex::Survey>> ArchiveIndex::FindGarbage(ShardRoot root, Version spare_before,
+                                                             std::vector<ShardRoot> earlier) {
   std::vector<ShardRoot> roots = std::move(earlier);
   roots.push_back(root);
   const bool is_empty = std::ranges::all_of(roots, &std::string::empty, &ShardRoot::pointer);
@@ -181,28 +202,51 @@ Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version sp
     return is_empty && hold.stop <= root.revision && hold.first >= spare_before &&
            Raw(hold.stop) == Raw(hold.first) + 1;
   };
+  bool met_rebuild = false;
   for (const ObjectEntry& entry : garbage) {
-    if (ParseRebuildMarkName(root.shard, entry.name) >= root.revision)
-      co_return Collection{.objects_left = listed, .met_rebuild = true};
+    met_rebuild |= ParseRebuildMarkName(root.shard, entry.name) >= root.revision;
     const auto hold = ParseHoldName(root.shard, entry.name);
     if (hold && !is_spent(*hold)) holds.push_back(*hold);
   }
+  const auto is_held = [&](Version revision) {
+    return std::ranges::any_of(holds, [&](Revisions hold) { return hold.Covers({revision}); });
+  };
+  std::set<ObjectId> packs;
+  for (const auto& [object, need] : needed) {
+    if (need.is_pack) packs.insert(packs.end(), object);
+  }
+  SetPlan sets = PlanSets(root.shard, garbage, packs, is_held, parity_);
+  if (met_rebuild) co_return Survey{{listed, met_rebuild, std::move(sets.work)}};
   std::erase_if(garbage, [&](const ObjectEntry& entry) {
     // A deposed owner may yet collect by an old root, so a mark stays while it can protect
     // anything.
     if (ParseRebuildMarkName(root.shard, entry.name)) return !root.pointer.empty();
     if (const auto hold = ParseHoldName(root.shard, entry.name)) return !is_spent(*hold);
+    if (ParseParityName(root.shard, entry.name)) return sets.parity.contains(entry.name);
     const std::optional<ObjectId> object = ParseObjectName(root.shard, entry.name);
-    if (!object || needed.contains(*object)) return true;
-    return std::ranges::any_of(holds, [&](Revisions hold) { return hold.Covers(*object); });
+    return !object || needed.contains(*object) || sets.members.contains(object->nonce) ||
+           is_held(object->revision);
   });
+  co_return Survey{{listed - std::ssize(garbage), met_rebuild, std::move(sets.work)},
+                   std::move(garbage)};
+}
+
+Task<Result<ParityWork>> ArchiveIndex::PlanParity(ShardRoot root) {
+  UPWELL_CO_LET(survey, co_await FindGarbage(std::move(root), {}, {}));
+  co_return std::move(survey.collection.parity);
+}
+
+Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version spare_before,
+                                                      std::vector<ShardRoot> earlier) {
+  UPWELL_CO_LET(survey, co_await FindGarbage(std::move(root), spare_before, std::move(earlier)));
+  const std::vector<ObjectEntry>& garbage = survey.garbage;
   const auto remove = [&](std::size_t i) -> Task<Status> {
     UPWELL_CO_TRY(co_await pages_.archive().Remove(garbage[i].name));
     collected_bytes_ += garbage[i].size_bytes;
     co_return Status();
   };
   UPWELL_CO_TRY(co_await ForEach(garbage.size(), kRemovalsInFlight, remove));
-  co_return Collection{.objects_left = listed - std::ssize(garbage)};
+  co_return std::move(survey.collection);
 }
 
 }  // namespace upwell

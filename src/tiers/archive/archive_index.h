@@ -9,6 +9,7 @@
 #include "runtime/archive.h"
 #include "runtime/runtime.h"
 #include "tiers/archive/index_tree.h"
+#include "tiers/archive/parity_plan.h"
 
 namespace upwell {
 
@@ -39,6 +40,7 @@ struct IndexScrub {
 struct Collection {
   std::int64_t objects_left = 0;  // What the next will cost.
   bool met_rebuild = false;       // So nothing was deleted: see `RebuildMarkName`.
+  ParityWork parity = {};         // The sets that the roots lack, or that would free more.
 };
 
 // Caches pages within `cache_bytes`; concurrent misses share a load. Each page is checksummed, and
@@ -74,26 +76,52 @@ class ArchiveIndex {
   // The objects that the root needs and the archive lacks, or has cut short. Reads no images.
   Task<Result<std::vector<std::string>>> MissingObjects(ShardRoot root);
 
+  // Those of them that hold a page of which the archive has no other copy, or that are packs.
+  Task<Result<std::vector<std::string>>> MissingWithoutTwins(ShardRoot root);
+
+  // What `CollectGarbage` would say of the sets. It deletes nothing.
+  Task<Result<ParityWork>> PlanParity(ShardRoot root);
+
   // The images that were uploaded for those revisions, as far as their packs are
   // there and sound. It needs no root, so it also finds what only a lost log named.
   Task<Result<std::vector<ImageName>>> UploadedFor(ShardId shard, Revisions revisions);
 
   // Deletes the shard's objects that were uploaded for a revision before `root.revision` and that
   // `root` does not need. The log can never name those again. Spares those under a
-  // hold: see `HoldName` and `Doubt`. Also spares all that the `earlier` roots need.
+  // hold: see `HoldName` and `Doubt`. Also spares all that the `earlier` roots need, and the rest
+  // of each set that protects something: see `PlanSets`.
   Task<Result<Collection>> CollectGarbage(ShardRoot root, Version spare_before = {},
                                           std::vector<ShardRoot> earlier = {});
+
+  // How the collector and whoever makes sets tell each other of work. Each takes out what it acts
+  // on.
+  std::set<ShardId>& shards_that_want_sets() { return shards_that_want_sets_; }
+  std::set<ShardId>& shards_with_new_sets() { return shards_with_new_sets_; }
 
   // For those who write the index.
   PageStore& pages() { return pages_; }
   std::size_t page_rows() const { return page_rows_; }
   // Bounds the bytes that all updates together move out of old packs.
   Semaphore& compacting() { return compacting_; }
+  ParityOptions& parity() { return parity_; }
+  // Bounds the sums that all updates together keep from one batch of packs to the next.
+  Semaphore& open_sets() { return open_sets_; }
 
  private:
+  struct Survey {
+    Collection collection;
+    std::vector<ObjectEntry> garbage = {};
+  };
+  Task<Result<Survey>> FindGarbage(ShardRoot root, Version spare_before,
+                                   std::vector<ShardRoot> earlier);
+
   PageStore pages_;
   Semaphore compacting_{0};
+  Semaphore open_sets_{0};
   std::size_t page_rows_;
+  ParityOptions parity_;
+  std::set<ShardId> shards_that_want_sets_;
+  std::set<ShardId> shards_with_new_sets_;
   std::int64_t& collected_bytes_;
 };
 

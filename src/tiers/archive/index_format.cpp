@@ -54,6 +54,13 @@ std::optional<ObjectId> ParseObjectName(ShardId shard, const std::string& name) 
   return ObjectName(shard, object) == name ? std::optional(object) : std::nullopt;
 }
 
+std::optional<std::pair<ShardId, ObjectId>> ParseObjectName(const std::string& name) {
+  std::underlying_type_t<ShardId> number = 0;
+  std::from_chars(name.data() + (name.find('/') + 1), name.data() + name.size(), number);
+  const std::optional<ObjectId> object = ParseObjectName(ShardId{number}, name);
+  return object ? std::optional(std::pair(ShardId{number}, *object)) : std::nullopt;
+}
+
 std::string HoldName(ShardId shard, Revisions hold) {
   return fmt::format("{}hold-{:016x}-{:016x}", ShardFolder(shard), Raw(hold.first), Raw(hold.stop));
 }

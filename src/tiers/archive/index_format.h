@@ -25,6 +25,8 @@ std::string ShardFolder(ShardId shard);
 std::string ObjectName(ShardId shard, ObjectId object);
 // Nothing unless `ObjectName` gives that name.
 std::optional<ObjectId> ParseObjectName(ShardId shard, const std::string& name);
+// The same, for whichever shard the name is of.
+std::optional<std::pair<ShardId, ObjectId>> ParseObjectName(const std::string& name);
 
 // From `first` to `stop - 1`.
 struct Revisions {

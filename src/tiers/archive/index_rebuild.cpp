@@ -5,6 +5,7 @@
 
 #include "tiers/archive/index_editors.h"
 #include "tiers/archive/pack_reader.h"
+#include "tiers/archive/pack_writer.h"
 #include "tiers/archive/tree_rewrite.h"
 #include "tiers/common/block.h"
 #include "tiers/common/loss.h"
@@ -63,7 +64,8 @@ struct PlainEditor {
 class Rebuild {
  public:
   Rebuild(ArchiveIndex& index, ShardRoot root, std::vector<ReadableView> views, Remnants remnants)
-      : pages_(index.pages()),
+      : index_(index),
+        pages_(index.pages()),
         page_rows_(index.page_rows()),
         root_(std::move(root)),
         views_(std::move(views)),
@@ -91,6 +93,7 @@ class Rebuild {
   Task<Result<Buckets>> RebaseLaterImages(const Doubt& doubt, Buckets settled);
   Task<Result<RootPointer>> Store();
 
+  ArchiveIndex& index_;
   PageStore& pages_;
   const std::size_t page_rows_;
   const ShardRoot root_;
@@ -345,6 +348,10 @@ bool Rebuild::Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candid
     census.Add(seen);
     const bool whole = census.kept[bucket] == doubt.census.kept[bucket];
     if (whole) whole_[doubt.revision] |= Buckets{1} << bucket;
+    // No sum has the rows without a block. One may be older than the image that a stand-in is for.
+    std::erase_if(seen, [this](const ImageRow& row) {
+      return row.place.size_bytes == 0 && rows_.contains({row.key, kUnknownVersion});
+    });
     Adopt(doubt, seen, whole);
     return true;
   }
@@ -415,11 +422,11 @@ Task<Result<Buckets>> Rebuild::RebaseLaterImages(const Doubt& doubt, Buckets set
     }
     UPWELL_CO_TRY(block);
     if (block->empty()) continue;
-    ObjectWriter pack(pages_, root_.shard, root_.revision);
-    place = pack.Append(*block);
-    const PageRef listing = pack.AppendPage<ImageName>({&name, 1}, 0, /*twin=*/nullptr);
-    pack.Append(Bytes::Copy(BytesOf(listing)));
-    packs_.push_back({listing, {name}});
+    PackWriter pack(index_, root_.shard, root_.revision);
+    pack.Add(name, *block);
+    const PackWriter::Pack laid = pack.LayOut(/*more_images=*/0).front();
+    place = laid.rows.front().place;
+    packs_.push_back({laid.listing, {name}});
     UPWELL_CO_TRY(co_await pack.Flush());
   }
   co_return settled & ~unreadable;

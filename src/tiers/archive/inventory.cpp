@@ -7,14 +7,14 @@ namespace upwell {
 Task<Result<Inventory>> TakeInventory(PageStore& pages, ShardRoot root) {
   UPWELL_CO_LET(tops, DecodePointer(root.pointer));
   Inventory inventory;
-  const auto add = [&](const BlockPlace& place, std::uint64_t seal) {
+  const auto add = [&](const BlockPlace& place, std::uint64_t seal, BlockPlace twin = {}) {
     if (place.size_bytes > 0) {
-      inventory[place.object].push_back({place.offset, place.size_bytes, seal});
+      inventory[place.object].push_back({place.offset, place.size_bytes, seal, twin});
     }
   };
   const auto add_page = [&](const PageRef& page) {
-    add(page.place, page.seal);
-    add(page.twin, page.seal);
+    add(page.place, page.seal, page.twin);
+    add(page.twin, page.seal, page.place);
   };
   const auto follow = [&](const auto& link) {
     add_page(link.page);

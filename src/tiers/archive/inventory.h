@@ -12,6 +12,7 @@ struct SealedBlock {
   std::uint32_t offset = 0;
   std::uint32_t size_bytes = 0;
   std::uint64_t seal = 0;
+  BlockPlace twin = {};  // Of a page of a tree.
 };
 using Inventory = std::map<ObjectId, std::vector<SealedBlock>>;
 

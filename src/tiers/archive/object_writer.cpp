@@ -33,9 +33,13 @@ PageRef ObjectWriter::AppendPage(Bytes page, std::int64_t record_bytes, std::uin
 Task<Status> ObjectWriter::Flush() {
   if (blocks_.empty()) return []() -> Task<Status> { co_return Status(); }();
   std::string name = flushed_.emplace_back(ObjectName(shard_, object_));
+  return pages_.Upload(std::move(name), Take());
+}
+
+std::vector<Bytes> ObjectWriter::Take() {
   object_.nonce = pages_.runtime().Random();
   size_bytes_ = 0;
-  return pages_.Upload(std::move(name), std::exchange(blocks_, {}));
+  return std::exchange(blocks_, {});
 }
 
 Task<Status> PageObjects::Flush() {

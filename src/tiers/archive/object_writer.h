@@ -26,6 +26,8 @@ class ObjectWriter {
 
   // Uploads the object, unless it is empty. Appends after this call go to the next.
   Task<Status> Flush();
+  // The same, but it gives the object's parts, for the caller to upload.
+  std::vector<Bytes> Take();
 
   std::int64_t size_bytes() const { return size_bytes_; }
   // The names of the objects that it has begun to upload.

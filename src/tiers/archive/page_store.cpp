@@ -28,6 +28,7 @@ PageStore::PageStore(Runtime& runtime, Archive& archive, std::int64_t cache_byte
       loads_(counters["index_page_loads"]),
       twin_loads_(counters["index_twin_loads"]),
       written_bytes_(counters["archive_written_bytes"]),
+      parity_bytes_(counters["archive_parity_bytes"]),
       fetching_(kMaxFetches) {}
 
 Task<Result<Bytes>> PageStore::Load(ShardId shard, PageRef ref, std::int64_t record_bytes,

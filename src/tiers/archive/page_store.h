@@ -44,8 +44,9 @@ class PageStore {
   // Reads both copies of a tree's page, whatever is cached, and gives whether both are sound.
   Task<Result<bool>> BothCopiesAreSound(ShardId shard, PageRef ref, std::int64_t record_bytes);
 
-  // Stores a pack, or an object of pages.
+  // Stores a pack, its parity, or an object of pages.
   Task<Status> Upload(std::string name, std::vector<Bytes> blocks);
+  void CountParity(std::int64_t uploaded_bytes) { parity_bytes_ += uploaded_bytes; }
 
   void Keep(BlockPlace place, Bytes page);
   // The trees' pages then also go to the disk. They are read from there only if the archive is slow
@@ -91,6 +92,7 @@ class PageStore {
   std::int64_t& loads_;
   std::int64_t& twin_loads_;
   std::int64_t& written_bytes_;
+  std::int64_t& parity_bytes_;
 
   std::list<Cached> by_recency_;  // The most recent first.
   std::map<BlockPlace, std::list<Cached>::iterator> cached_;

@@ -4,6 +4,7 @@
 
 #include "tiers/archive/compaction.h"
 #include "tiers/archive/index_editors.h"
+#include "tiers/archive/pack_writer.h"
 #include "tiers/archive/tree_rewrite.h"
 #include "tiers/common/block.h"
 
@@ -24,13 +25,13 @@ struct ShardUpdate::State {
         base(std::move(from)),
         retention(std::move(views)),
         pack_bytes(std::clamp<std::int64_t>(size, 1, kMaxPackBytes)),
-        pack(pages, base.shard, base.revision),
+        pack(index, base.shard, base.revision),
         page_objects(pages, base.shard, base.revision) {}
 
   Task<Status> Add(ChunkKey chunk, Version version, Bytes block);
   Task<Result<bool>> HasBlock(ChunkKey chunk);
-  void ListPack();
-  Task<Status> FlushPack();
+  void LayOut(std::size_t more_images);
+  void Place(const ImageName& image, BlockPlace place);
   static Task<Status> Store(Task<Status> upload, std::shared_ptr<PackRoom> held);
   Task<> NoteFailure(Task<Status> upload);
   Task<Status> Compact(RootPointer root);
@@ -43,11 +44,9 @@ struct ShardUpdate::State {
   const Retention retention;
   const std::int64_t pack_bytes;
 
-  absl::btree_map<ImageName, BlockPlace> added;
+  absl::btree_map<ImageName, BlockPlace> added;  // Only a size, until it is laid out.
   std::int64_t added_bytes = 0;
-  ObjectWriter pack;
-  std::vector<ImageName> pack_images;
-  std::optional<PageRef> pack_listing;
+  PackWriter pack;
   PackEdits pack_edits;
   // Apart from the packs, so that the index can be rebuilt whole after the loss of any pages.
   PageObjects page_objects;
@@ -62,15 +61,13 @@ struct ShardUpdate::State {
 };
 
 Task<Status> ShardUpdate::State::Add(ChunkKey chunk, Version version, Bytes block) {
-  if (pack.size_bytes() >= pack_bytes || pack_images.size() >= kMaxImagesPerPack) {
-    ListPack();
-    UPWELL_CO_TRY(co_await FlushPack());
+  if (pack.gathered_bytes() >= pack_bytes || pack.gathered_count() >= kMaxImagesPerPack) {
+    LayOut(/*more_images=*/1);
+    UPWELL_CO_TRY(co_await pack.Flush());
   }
-  BlockPlace& place = added[{chunk, version}];
-  if (place.size_bytes > 0) pack_edits.For(place.object).freed_bytes += place.size_bytes;
+  Place({chunk, version}, {.object = {}, .size_bytes = static_cast<std::uint32_t>(block.size())});
   added_bytes += SizeOf(block);
-  place = block.empty() ? BlockPlace() : pack.Append(std::move(block));
-  pack_images.push_back({chunk, version});
+  pack.Add({chunk, version}, std::move(block));
   co_return Status();
 }
 
@@ -95,24 +92,19 @@ Task<> ShardUpdate::State::NoteFailure(Task<Status> upload) {
   if (const Status status = co_await upload; !status.ok()) failed_upload = status;
 }
 
-// Ends the pack's images with the list by which compaction and recovery find them.
-void ShardUpdate::State::ListPack() {
-  if (pack_images.empty()) return;
-  std::ranges::sort(pack_images);
-  pack_images.erase(std::ranges::unique(pack_images).begin(), pack_images.end());
-  const auto size = static_cast<std::uint32_t>(pack.size_bytes());
-  const PageRef listing = pack.AppendPage<ImageName>(pack_images, 0, /*twin=*/nullptr);
-  pack_edits.For(listing.place.object).created = PackRow{
-      .key = listing.place.object, .live_bytes = size, .full_bytes = size, .listing = listing};
-  pack_listing = listing;
-  pack_images.clear();
+void ShardUpdate::State::LayOut(std::size_t more_images) {
+  for (const auto& [listing, rows] : pack.LayOut(more_images)) {
+    const auto [id, size, listing_bytes] = listing.place;
+    pack_edits.For(id).created =
+        PackRow{.key = id, .live_bytes = size, .full_bytes = size, .listing = listing};
+    for (const ImageRow& row : rows) Place({row.key, row.version}, row.place);
+  }
 }
 
-// The pack ends with this call, not when its task starts. One without a listing is empty.
-Task<Status> ShardUpdate::State::FlushPack() {
-  if (pack_listing) pack.Append(Bytes::Copy(BytesOf(*pack_listing)));
-  pack_listing.reset();
-  return pack.Flush();
+// An image that is added twice keeps its later block.
+void ShardUpdate::State::Place(const ImageName& image, BlockPlace place) {
+  const BlockPlace old = std::exchange(added[image], place);
+  if (old.object != ObjectId()) pack_edits.For(old.object).freed_bytes += old.size_bytes;
 }
 
 // A survivor is added again under its own version, like a repair. The budget grows with the
@@ -164,12 +156,12 @@ Task<Status> ShardUpdate::Add(ChunkKey chunk, Version version, Bytes block) {
 
 void ShardUpdate::KeepForPack(std::shared_ptr<PackRoom> room) { state_->room = std::move(room); }
 
-std::int64_t ShardUpdate::gathered_bytes() const { return state_->pack.size_bytes(); }
+std::int64_t ShardUpdate::gathered_bytes() const { return state_->pack.gathered_bytes(); }
 
-Status ShardUpdate::SendPack() {
+Status ShardUpdate::SendPack(std::size_t more_images) {
   State& state = *state_;
-  state.ListPack();
-  RunBeside(state.NoteFailure(State::Store(state.FlushPack(), std::exchange(state.room, {}))));
+  state.LayOut(more_images);
+  RunBeside(state.NoteFailure(State::Store(state.pack.Flush(), std::exchange(state.room, {}))));
   return state.failed_upload;
 }
 
@@ -185,7 +177,7 @@ Task<Result<std::string>> ShardUpdate::Finish() {
   State& state = *state_;
   UPWELL_CO_LET(root, DecodePointer(state.base.pointer));
   if (state.compacts) UPWELL_CO_TRY(co_await state.Compact(root));
-  state.ListPack();
+  state.LayOut(/*more_images=*/0);
 
   RootPointer next = root;
   ImageEditor image_editor(state.retention, state.pack_edits, next.census);
@@ -208,7 +200,7 @@ Task<Result<std::string>> ShardUpdate::Finish() {
   next.images = images.AppendTop();
   next.packs = packs.AppendTop();
   UPWELL_CO_TRY(co_await ForEach(2, 2, [&](std::size_t i) {
-    return i == 0 ? State::Store(state.FlushPack(), std::exchange(state.room, {}))
+    return i == 0 ? State::Store(state.pack.Flush(), std::exchange(state.room, {}))
                   : state.page_objects.Flush();
   }));
   co_await state.uploads.Join();

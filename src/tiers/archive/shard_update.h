@@ -1,4 +1,4 @@
-// Uploads a shard's next state: new images in packs, and the index pages that change.
+// Uploads a shard's next state: new images in packs, their parity, and the index pages that change.
 #pragma once
 
 #include <memory>
@@ -32,8 +32,9 @@ class ShardUpdate {
   // Keeps `room` for the pack that is being gathered, until that is stored.
   void KeepForPack(std::shared_ptr<PackRoom> room);
   std::int64_t gathered_bytes() const;
-  // Ends that pack, and uploads it while `Add` goes on. Fails if an earlier one has.
-  Status SendPack();
+  // Uploads what is gathered while `Add` goes on, with about `more_images`. Fails if an earlier
+  // upload has.
+  Status SendPack(std::size_t more_images);
 
   // Starts a task that `Finish` waits for.
   void RunBeside(Task<> task);

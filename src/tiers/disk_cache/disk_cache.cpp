@@ -1,6 +1,5 @@
 #include "tiers/disk_cache/disk_cache.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
@@ -33,19 +32,6 @@ constexpr std::size_t kMovesInFlight = 8;
 // A turn of a walk over all blocks takes under a millisecond.
 constexpr std::size_t kVisitsPerTurn = 8192;
 constexpr std::size_t kVisitsPerDrop = 32;
-
-// A victim's check takes a request, and memory for the block.
-constexpr std::int64_t kChecksInFlight = 128;
-// This share is checked beyond the need, or blocks that come in turn would each wait for the
-// archive. It is less than what spare blocks leave free.
-constexpr std::int64_t kCheckedAheadDivisor = 2 * kSpareSlackDivisor;
-constexpr Duration kLongestCheck = 30s;
-constexpr Duration kPauseAfterVainCheck = 1s;
-// An offered block waits only this long. A check that takes longer shows a busy archive, which
-// offers then leave alone for several times as long. They begin with few checks at once.
-constexpr Duration kSlowCheck = 2s;
-constexpr int kRestsPerSlowCheck = 8;
-constexpr std::int64_t kLeastOfferWindowBytes = 256 * kKiB;
 
 constexpr Duration kReopenInterval = 1s;
 constexpr Duration kSaveInterval = 2s;
@@ -104,12 +90,9 @@ struct DiskCache::State {
   void Adopt(ListedBlock listed);
   void Publish(const ChunkKey& chunk, CachedBlock block);
   bool Drop(ChunkKey chunk);
-  Task<> CheckAndEvict(ChunkKey chunk, Entry entry);
-  // It starts checks while fewer than `window_bytes` are under way. Without that it needs none.
-  std::optional<Extents> MakeRoom(std::int64_t size_bytes,
-                                  std::optional<std::int64_t> window_bytes);
+  std::optional<Extents> MakeRoom(std::int64_t size_bytes);
   Task<std::optional<CachedBlock>> Write(Version version, Bytes block, Extents extents);
-  Task<bool> Put(ChunkKey chunk, Version version, Bytes block, bool is_offer);
+  Task<bool> Put(ChunkKey chunk, Version version, Bytes block);
   Task<bool> Store(ChunkKey chunk, Version version, Bytes block, Extents extents,
                    Semaphore::Permit permit);
   Task<Status> Move(ChunkKey chunk);
@@ -120,7 +103,6 @@ struct DiskCache::State {
 
   Hooks hooks;
   std::function<bool(const ChunkKey&)> is_last_copy = [](const ChunkKey&) { return false; };
-  Check check;
   CacheFiles files;
   std::int64_t capacity;
   CacheFiles::Limits limits;
@@ -136,19 +118,9 @@ struct DiskCache::State {
   absl::btree_set<ChunkKey> spares;
   absl::btree_set<ChunkKey> withheld;  // Last copies, which the hooks take to be gone.
   std::uint64_t changes = 0;
-  // Victims that are being checked, and the puts that wait for them.
-  std::int64_t checks = 0;
-  std::int64_t checked_bytes = 0;
-  std::int64_t wanted_bytes = 0;
-  MonotonicTime next_check = MonotonicTime::min();
-  MonotonicTime next_offer_check = MonotonicTime::min();
-  std::int64_t offer_window_bytes = kLeastOfferWindowBytes;
-  Signal check_ended;
-  Semaphore waiting{kChecksInFlight};
   Semaphore writing{kMaxWritingBytes};
   Semaphore resizing{1};
   Scope scope;
-  Scope checking;
 };
 
 Task<> DiskCache::State::Visit(std::function<bool(ChunkKey, const CachedBlock&)> visit) {
@@ -211,53 +183,20 @@ bool DiskCache::State::Drop(ChunkKey chunk) {
   return true;
 }
 
-// One that stays is handed back to the hooks by `KeepFiles`.
-Task<> DiskCache::State::CheckAndEvict(ChunkKey chunk, Entry entry) {
-  const MonotonicTime began = Now();
-  const auto last = co_await Within(began + kLongestCheck, check.has_last_copy(chunk));
-  offer_window_bytes = std::min(offer_window_bytes + entry.block.size_bytes, kMaxWritingBytes);
-  if (const Duration took = Now() - began; took > kSlowCheck) {
-    offer_window_bytes = kLeastOfferWindowBytes;
-    next_offer_check = Now() + kRestsPerSlowCheck * took;
-  }
-  if (!last || !last->ok() || **last) {
-    next_check = Now() + kPauseAfterVainCheck;
-  } else if (Has(chunk, entry.serial) && !is_last_copy(chunk) && Drop(chunk)) {
-    ++evictions;
-  }
-  --checks;
-  checked_bytes -= CeilToSector(entry.block.size_bytes);
-  check_ended.NotifyAll();
-}
-
-std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes,
-                                                  std::optional<std::int64_t> window_bytes) {
-  const bool with_checks = window_bytes.has_value();
+// A last copy is handed back to the hooks by `KeepFiles`.
+std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes) {
   if (size_bytes > space.limit_bytes()) return std::nullopt;
   const std::int64_t most_free = size_bytes + (space.limit_bytes() / kMaxSlackDivisor);
-  const std::int64_t most_checked_bytes = std::min(
-      wanted_bytes + (space.limit_bytes() / kCheckedAheadDivisor), window_bytes.value_or(0));
   while (true) {
     if (HasFreeRow()) {
       const std::size_t max_extents =
           space.free_bytes() < most_free ? kFewExtents + (size_bytes / kLongExtentBytes) : SIZE_MAX;
       if (auto extents = space.Allocate(size_bytes, max_extents)) return extents;
     }
-    if (with_checks && (checks == kChecksInFlight || checked_bytes >= most_checked_bytes))
-      return std::nullopt;
     const std::optional<ChunkKey> victim = spares.empty() ? hooks.victim() : *spares.begin();
     if (victim && Find(*victim) != nullptr && is_last_copy(*victim)) {
       spares.erase(*victim);
       if (withheld.insert(*victim).second) hooks.dropped(*victim);
-      continue;
-    }
-    if (with_checks && victim && Find(*victim) != nullptr && check.needs && check.needs(*victim)) {
-      if (Now() < next_check) return std::nullopt;
-      spares.erase(*victim);
-      ++checks;
-      checked_bytes += CeilToSector(Find(*victim)->block.size_bytes);
-      if (withheld.insert(*victim).second) hooks.dropped(*victim);
-      checking.Spawn(CheckAndEvict(*victim, *Find(*victim)));
       continue;
     }
     if (!victim || !Drop(*victim)) return std::nullopt;
@@ -279,38 +218,18 @@ Task<std::optional<CachedBlock>> DiskCache::State::Write(Version version, Bytes 
   co_return std::nullopt;
 }
 
-// It waits for checks without a permit of `writing`, so that a shrink never waits for the archive.
-Task<bool> DiskCache::State::Put(ChunkKey chunk, Version version, Bytes block, bool is_offer) {
-  std::optional<MonotonicTime> deadline;
+Task<bool> DiskCache::State::Put(ChunkKey chunk, Version version, Bytes block) {
   const std::int64_t size_bytes = CeilToSector(SizeOf(block));
-  wanted_bytes += size_bytes;
-  absl::Cleanup satisfied = [&] { wanted_bytes -= size_bytes; };
-  for (std::optional<Semaphore::Permit> turn;;) {
-    Semaphore::Permit permit = co_await writing.Acquire(size_bytes);
-    // An older version is worthless, so it gives up its space before any victim does.
-    if (const Entry* old = Find(chunk)) {
-      if (old->block.version >= version) co_return old->block.version == version;
-      Drop(chunk);
-    }
-    const bool rests = is_offer && Now() < next_offer_check;
-    const std::int64_t window_bytes = is_offer ? offer_window_bytes : kMaxWritingBytes;
-    if (std::optional<Extents> extents = MakeRoom(size_bytes, rests ? 0 : window_bytes)) {
-      std::move(satisfied).Invoke();
-      turn.reset();
-      co_return co_await RunToEnd(
-          Store(chunk, version, std::move(block), *std::move(extents), std::move(permit)));
-    }
-    if (checks == 0 || rests || size_bytes > space.limit_bytes() || Now() < next_check)
-      co_return false;
-    permit = {};
-    if (!deadline) deadline = Now() + (is_offer ? kSlowCheck : 2 * kLongestCheck);
-    if (Now() >= *deadline) co_return false;
-    if (turn) {
-      co_await check_ended.Wait(*deadline);
-    } else {
-      turn = co_await Within(*deadline, waiting.Acquire());
-    }
+  Semaphore::Permit permit = co_await writing.Acquire(size_bytes);
+  // An older version is worthless, so it gives up its space before any victim does.
+  if (const Entry* old = Find(chunk)) {
+    if (old->block.version >= version) co_return old->block.version == version;
+    Drop(chunk);
   }
+  std::optional<Extents> extents = MakeRoom(size_bytes);
+  if (!extents) co_return false;
+  co_return co_await RunToEnd(
+      Store(chunk, version, std::move(block), *std::move(extents), std::move(permit)));
 }
 
 Task<bool> DiskCache::State::Store(ChunkKey chunk, Version version, Bytes block, Extents extents,
@@ -335,8 +254,7 @@ Task<Status> DiskCache::State::Move(ChunkKey chunk) {
   const Semaphore::Permit permit = co_await writing.Acquire(old.block.size_bytes);
   const Result<Bytes> block = co_await files.Read(old.block);
   if (!block.ok() || !Has(chunk, old.serial)) co_return Status();
-  // The journal is waiting, and must get its room even while the archive is slow or away.
-  std::optional<Extents> extents = MakeRoom(CeilToSector(SizeOf(*block)), std::nullopt);
+  std::optional<Extents> extents = MakeRoom(CeilToSector(SizeOf(*block)));
   if (!extents) co_return Status();
   std::optional<CachedBlock> written =
       co_await Write(old.block.version, *block, *std::move(extents));
@@ -486,14 +404,9 @@ Task<Result<Bytes>> DiskCache::Get(ChunkKey chunk, Version version) {
 
 Task<bool> DiskCache::Put(ChunkKey chunk, Version version, Bytes block, bool spare) {
   if (block.empty() || !state_->open) co_return false;
-  const bool stored = co_await state_->Put(chunk, version, std::move(block), /*is_offer=*/false);
+  const bool stored = co_await state_->Put(chunk, version, std::move(block));
   if (spare && VersionOf(chunk) == version) state_->spares.insert(chunk);
   co_return stored;
-}
-
-Task<> DiskCache::Offer(ChunkKey chunk, Version version, Bytes block) {
-  if (block.empty() || !state_->open) co_return;
-  co_await state_->Put(chunk, version, std::move(block), /*is_offer=*/true);
 }
 
 void DiskCache::Promote(const ChunkKey& chunk) { state_->spares.erase(chunk); }
@@ -511,13 +424,6 @@ void DiskCache::Protect(std::function<bool(const ChunkKey&)> is_last_copy) {
 
 bool DiskCache::IsProtected(const ChunkKey& chunk) const {
   return state_->Find(chunk) != nullptr && state_->is_last_copy(chunk);
-}
-
-void DiskCache::CheckBeforeEviction(Check check) {
-  state_->checking.Cancel();
-  state_->checks = state_->checked_bytes = 0;
-  state_->check = std::move(check);
-  state_->check_ended.NotifyAll();
 }
 
 void DiskCache::Drop(const ChunkKey& chunk) { state_->Drop(chunk); }

@@ -45,9 +45,6 @@ class DiskCache {
   // Evicts to make room. Keeps a newer version that it has. Gives whether the block is there.
   // A `spare` block is evicted before all others, unless it has been read.
   Task<bool> Put(ChunkKey chunk, Version version, Bytes block, bool spare = false);
-  // The same for write-back, which must not wait for a slow archive's checks or share its rate with
-  // them. The block is then stored only if there is free room.
-  Task<> Offer(ChunkKey chunk, Version version, Bytes block);
   void Promote(const ChunkKey& chunk);  // It is no longer spare.
   // Whether such a block would evict nothing, and leave some room for others.
   bool HasRoomForSpare(std::int64_t size_bytes) const;
@@ -55,14 +52,6 @@ class DiskCache {
   // While `is_last_copy` holds for a chunk, its block is not evicted, and `DropIf` passes it over.
   void Protect(std::function<bool(const ChunkKey&)> is_last_copy);
   bool IsProtected(const ChunkKey& chunk) const;
-  // `Put` then evicts a block for which `needs` holds only once `has_last_copy` has said no, and
-  // stores nothing if that fails. `SetCapacity` asks about none.
-  struct Check {
-    std::function<bool(const ChunkKey&)> needs;
-    std::function<Task<Result<bool>>(ChunkKey)> has_last_copy;
-  };
-  // Cancels the checks under way. An empty one ends all checking.
-  void CheckBeforeEviction(Check check);
 
   void Drop(const ChunkKey& chunk);
   // Lets other tasks run as it goes.

@@ -46,6 +46,7 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
       {"bit rot", &Nemesis::RotDisk},
       {"bad log", &Nemesis::UpsetLog},
       {"bad archive", &Nemesis::UpsetArchive},
+      {"one damaged object", &Nemesis::DamageOneObject},
       {"swapped archive", &Nemesis::SwapArchive},
       {"backup", &Nemesis::BackUp, Severity::kMild},
   };

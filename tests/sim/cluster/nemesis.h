@@ -86,10 +86,12 @@ class Nemesis {
   Task<> UpsetLog(Machine& victim);
   Task<> UpsetArchive(Machine& victim);
   Task<> SwapArchive(Machine& victim);
+  Task<> DamageOneObject(Machine& victim);
   Task<> DamageArchive(Machine& victim);
   Task<> DamageAndRestoreArchive(Machine& victim);
   // Gives them as they were.
   Task<std::map<std::string, std::string>> DamageObjects();
+  void Damage(std::string name);
 
   Testbed& testbed_;
   Cluster& cluster_;
@@ -103,6 +105,7 @@ class Nemesis {
   Machine* last_victim_ = nullptr;
   Machine* damaged_ = nullptr;  // Its disk has lost data that may have only one other copy.
   bool damage_is_latent_ = false;
+  bool has_damaged_object_ = false;
   bool backing_up_ = false;
   int deaths_ = 0;  // From which the cluster is not yet whole again.
   bool freezing_ = false;

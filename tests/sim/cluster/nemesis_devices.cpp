@@ -242,6 +242,42 @@ Task<> Nemesis::SwapArchive(Machine& /*victim*/) {
   co_await Sleep(dice_.Chance(0.5) ? FaultLength() : dice_.Between(kMoment));
 }
 
+// No cell may even seem lost. The next one waits until this object is whole again, or collected.
+Task<> Nemesis::DamageOneObject(Machine& /*victim*/) {
+  SimArchive& archive = cluster_.archive;
+  std::vector<std::string> names;
+  for (const auto& [name, bytes] : archive.objects) {
+    if (!bytes.empty()) names.push_back(name);
+  }
+  if (names.empty() || std::exchange(has_damaged_object_, true)) co_return;
+  const std::string name = dice_.Pick(names);
+  const std::string sound = archive.objects.at(name);
+  Damage(name);
+  const bool removed = !archive.objects.contains(name);
+  (void)co_await Within(Now() + 1s, upwell::Evict(testbed_.client, true));
+  const auto is_over = [&] {
+    const auto object = archive.objects.find(name);
+    if (object == archive.objects.end()) return !removed;
+    return object->second == sound && !archive.unreadable.contains(name);
+  };
+  while (!is_over()) co_await Sleep(100ms);
+  has_damaged_object_ = false;
+}
+
+void Nemesis::Damage(std::string name) {
+  Trace("damages {}", name);
+  std::string& bytes = cluster_.archive.objects.at(name);
+  if (bytes.empty() || dice_.Chance(0.3)) {
+    cluster_.archive.objects.erase(name);
+  } else if (dice_.Chance(0.3)) {
+    cluster_.archive.unreadable.insert(name);
+  } else if (dice_.Chance(0.3)) {
+    bytes.resize(dice_.Below(bytes.size()));
+  } else {
+    dice_.Pick(bytes) ^= 1;
+  }
+}
+
 Task<> Nemesis::DamageArchive(Machine& /*victim*/) { (void)co_await DamageObjects(); }
 
 Task<> Nemesis::DamageAndRestoreArchive(Machine& /*victim*/) {
@@ -258,18 +294,9 @@ Task<Objects> Nemesis::DamageObjects() {
   Objects& objects = cluster_.archive.objects;
   Objects backup;
   for (auto count = dice_.Between(1, 4); count > 0 && !objects.empty(); --count) {
-    auto& [name, bytes] = dice_.Pick(objects);
+    const auto& [name, bytes] = dice_.Pick(objects);
     backup.emplace(name, bytes);
-    Trace("damages {}", name);
-    if (bytes.empty() || dice_.Chance(0.3)) {
-      objects.erase(std::string(name));
-    } else if (dice_.Chance(0.3)) {
-      cluster_.archive.unreadable.insert(name);
-    } else if (dice_.Chance(0.3)) {
-      bytes.resize(dice_.Below(bytes.size()));
-    } else {
-      dice_.Pick(bytes) ^= 1;
-    }
+    Damage(name);
   }
   // With a copy in some cache, nobody would notice.
   (void)co_await Within(Now() + 1s, upwell::Evict(testbed_.client, true));

@@ -108,6 +108,7 @@ Setup ChooseSetup(Dice& dice) {
               .cluster = {ChooseNodeOptions(dice), dice.OneOf({0.0, kMaxClockDrift})}};
   NodeOptions& node = setup.cluster.node;
   node.limits.layout_quiet = dice.OneOf<Duration>({0s, 100ms});
+  node.limits.parity.least_pack_bytes = dice.OneOf<std::int64_t>({1, 1, 512, kMiB});
   if (dice.Chance(0.375)) {
     setup.severity = dice.OneOf({Severity::kMild, Severity::kReckless, Severity::kReckless});
   }

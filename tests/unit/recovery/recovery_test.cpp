@@ -170,14 +170,20 @@ TEST_F(RecoveryTest, SaysWhichShardTheArchiveHasLost) {
   EXPECT_THAT(Recover(log_, IfDamaged::kGoOn)->damage, ElementsAre(HasSubstr("shard 0")));
 }
 
-TEST_F(RecoveryTest, RefusesAnObjectThatACopyCutShort) {
-  const auto whole = archive_.objects;
-  for (const auto& [name, bytes] : whole) {
-    if (!name.starts_with("shards/")) continue;
-    archive_.objects = whole;
-    archive_.objects[name].resize(bytes.size() / 4);
-    EXPECT_THAT(Recover(log_).status().message(), HasSubstr(name));
+TEST_F(RecoveryTest, RefusesAPackThatACopyCutShortWithItsParity) {
+  const ShardRoot root{.pointer = point_.shards[0].root};
+  const std::string pack = world_.Run(index_.ImagesAfter(root, {}))->front().object;
+  for (auto& [name, bytes] : archive_.objects) {
+    if (name.starts_with(pack)) bytes.resize(bytes.size() / 4);
   }
+  EXPECT_THAT(Recover(log_).status().message(), HasSubstr(pack));
+}
+
+TEST_F(RecoveryTest, DoesWithoutTheMarkerOfAnArchiveThatHasPulses) {
+  archive_.objects.erase(MarkerName(5));
+  EXPECT_EQ(Recover(log_).code(), Code::kNotFound);
+  archive_.objects[PulseName(5, {Version{100}, 0})];
+  EXPECT_EQ(Recover(log_).status().message(), "");
 }
 
 TEST_F(RecoveryTest, ALatePulseOfAFailedTryDoesNotEndTheLifeThatTheNextTryBegan) {
@@ -216,7 +222,7 @@ TEST_F(RecoveryTest, ListsJustTheChunksOfLaterWrites) {
 
   const ShardRoot emptied{.revision = FirstVersionOfEra(1)};
   ASSERT_TRUE(world_.Run(index_.CollectGarbage(emptied)).ok());
-  EXPECT_EQ(archive_.removals, 3);  // The restored objects, and not the later ones.
+  EXPECT_EQ(archive_.removals, 4);  // The restored objects, and not the later ones.
   ASSERT_TRUE(world_.Run(SetJournalAside(disk_)).ok());
   Stage({{{{0, 5}, 0, Chunk(6, 0)}, FirstVersionOfEra(1)}});
   EXPECT_EQ(ToString(*Losses()), ToString(losses));

@@ -285,15 +285,19 @@ TEST(Archive, RandomOverwritesKeepTheArchiveWithinThreeTimesItsData) {
     ASSERT_TRUE(rig.Update(images));
   }
   rig.FreeAll();
-  EXPECT_LT(rig.ArchiveBytes(), 3 * 300 * 5000);
+  std::int64_t parity_bytes = 0;
+  for (const auto& [name, object] : rig.archive.objects)
+    parity_bytes += ParseParityName(rig.root.shard, name) ? std::ssize(object) : 0;
+  EXPECT_LT(rig.ArchiveBytes() - parity_bytes, 3 * 300 * 5000);
+  EXPECT_LT(2 * parity_bytes, rig.ArchiveBytes());
   EXPECT_EQ(rig.Held(rig.root), rig.Needed());
 }
 
-TEST(Archive, ASmallShardTakesThreeObjectsToUpdateAndOneRequestToSearch) {
+TEST(Archive, ASmallShardTakesFourObjectsToUpdateAndOneRequestToSearch) {
   Rig rig(1, ArchiveIndex::kPageRows);
   ASSERT_TRUE(rig.Update(Steps(0, 100, Version{1})));
   ASSERT_TRUE(rig.Update(Steps(100, 200, Version{2})));
-  EXPECT_EQ(rig.archive.puts, 6);
+  EXPECT_EQ(rig.archive.puts, 8);
   EXPECT_EQ(rig.archive.gets, 0);
   EXPECT_EQ(rig.counters["archive_written_bytes"], rig.ArchiveBytes());
 
@@ -752,7 +756,7 @@ TEST(Archive, CollectionSparesHeldObjectsUpdatesUnderWayAndStrangers) {
   EXPECT_EQ(rig.archive.removals, 0);
   rig.archive.objects.erase(hold);
   ASSERT_TRUE(rig.world.Run(rig.index->CollectGarbage(rig.root)).ok());
-  EXPECT_EQ(rig.archive.removals, 3);
+  EXPECT_EQ(rig.archive.removals, 4);
 }
 
 }  // namespace

@@ -113,64 +113,6 @@ TEST(DiskCache, ShrinksNoFurtherThanItsLastCopiesAllow) {
   }
 }
 
-TEST(DiskCache, ChecksASpareBlockBeforeItGoes) {
-  CacheRig rig(1, kMiB);
-  const auto has_last_copy = [](ChunkKey chunk) -> Task<Result<bool>> {
-    co_return chunk == Chunk(1, 0);
-  };
-  rig.cache->CheckBeforeEviction({[](const ChunkKey&) { return true; }, has_last_copy});
-  for (const int step : {0, 1})
-    rig.world.Run(rig.cache->Put(Chunk(1, step), Version{1}, Noise(1, 50'000), /*spare=*/true));
-  for (int step = 2; step < 60; ++step) {
-    rig.Put(step, 50'000);
-    rig.world.RunFor(1s);
-  }
-  EXPECT_TRUE(rig.cache->VersionOf(Chunk(1, 0)));
-  EXPECT_FALSE(rig.cache->VersionOf(Chunk(1, 1)));
-}
-
-TEST(DiskCache, OffersNeitherWaitForASlowArchiveNorKeepItBusy) {
-  CacheRig rig(1, 16 * kMiB);
-  int step = 0;
-  while (rig.counters["disk_cache_evictions"] == 0) ASSERT_TRUE(rig.Put(step++, 256 * kKiB));
-  Duration latency = 10s;
-  int checks = 0;
-  const auto has_last_copy = [&](ChunkKey /*chunk*/) -> Task<Result<bool>> {
-    ++checks;
-    co_await Sleep(latency);
-    co_return false;
-  };
-  rig.cache->CheckBeforeEviction({[](const ChunkKey&) { return true; }, has_last_copy});
-  const auto offer = [&] {
-    for (int i = 0; i < 32; ++i)
-      rig.calls.Spawn(rig.cache->Offer(Chunk(1, step++), Version{1}, Noise(1, 256 * kKiB)));
-    rig.world.RunFor(3s);
-    EXPECT_EQ(rig.calls.size(), 0U);
-  };
-  for (int i = 0; i < 20; ++i) offer();
-  EXPECT_EQ(checks, 1);
-
-  latency = 100ms;
-  rig.world.RunFor(1min);
-  offer();
-  for (int i = 1; i <= 32; ++i) EXPECT_TRUE(rig.cache->VersionOf(Chunk(1, step - i))) << i;
-}
-
-// As a node does that takes over from another.
-TEST(DiskCache, TakesOneBlockAfterAnotherWithoutACheckBetweenEachTwo) {
-  CacheRig rig(1, 32 * kMiB);
-  int step = 0;
-  while (rig.counters["disk_cache_evictions"] == 0) ASSERT_TRUE(rig.Put(step++, 8 * kKiB));
-  const auto has_last_copy = [](ChunkKey /*chunk*/) -> Task<Result<bool>> {
-    co_await Sleep(1s);
-    co_return false;
-  };
-  rig.cache->CheckBeforeEviction({[](const ChunkKey&) { return true; }, has_last_copy});
-  const Duration began = rig.world.now();
-  for (int i = 0; i < 500; ++i) ASSERT_TRUE(rig.Put(step++, 8 * kKiB));
-  EXPECT_LT(rig.world.now() - began, 30s);
-}
-
 TEST(DiskCache, GivesTheRightBytesOrNoneWhileEverythingRaces) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     SCOPED_TRACE(seed);

@@ -1,0 +1,100 @@
+"""One damaged object in the archive loses nothing, and a cache never asks the archive to evict."""
+
+import signal
+
+import numpy as np
+import pytest
+from harness import upwell as command
+from harness import wait_until
+from test_open_archive import files
+
+import upwell
+
+CELLS = np.random.default_rng(0).integers(-(2**63), 2**63 - 1, (28, 128, 256))
+HARMS = {
+    "removed": lambda path: path.unlink(),
+    "cut": lambda path: path.write_bytes(path.read_bytes()[:1000]),
+    "overwritten": lambda path: path.write_bytes(b"\xff" * path.stat().st_size),
+}
+
+
+def store(make_cluster):
+    cluster = make_cluster(nodes=2, shards=1)
+    cluster.connect().create_array("a", CELLS.shape, "int64", chunks=(1, 128, 256))[:] = CELLS
+    cluster.run("flush")
+    return cluster
+
+
+def largest_pack(archive):
+    packs = [path for path in archive.glob("shards/*/*") if not path.suffix]
+    return max(packs, key=lambda path: path.stat().st_size)
+
+
+def test_a_read_rebuilds_each_kind_of_damage_in_turn(make_cluster):
+    cluster = store(make_cluster)
+    parity_bytes = sum(path.stat().st_size for path in cluster.dir.glob("archive/**/*.parity"))
+    assert 0 < parity_bytes < 0.2 * CELLS.nbytes
+    pack = largest_pack(cluster.dir / "archive")
+    sound = pack.read_bytes()
+    for harm in HARMS.values():
+        cluster.run("evict", "--tier", "disk")
+        harm(pack)
+        assert np.array_equal(cluster.connect()["a"][:], CELLS)
+        wait_until(lambda: pack.exists() and pack.read_bytes() == sound)
+        assert cluster.status()["safe"]
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_backup_and_a_stopped_archive_are_read_through_their_parity(make_cluster, tmp_path, harm):
+    cluster, backup = store(make_cluster), tmp_path / "backup"
+    HARMS[harm](largest_pack(cluster.dir / "archive"))
+    cluster.run("backup", backup)
+    HARMS[harm](largest_pack(backup))
+    before = files(backup)
+    assert np.array_equal(upwell.open_archive(backup)["a"][:], CELLS)
+    cluster.run("restore", backup, "a", "--as", "b")
+    assert np.array_equal(cluster.connect()["b"][:], CELLS)
+    assert files(backup) == before
+
+    cluster.down()
+    command("recover", "--dir", cluster.dir, "--discard-etcd")
+    cluster.up()
+    cluster.run("evict", "--tier", "disk")
+    assert np.array_equal(cluster.connect()["a"][:], CELLS)
+
+
+def test_packs_without_parity_get_it(make_cluster):
+    cluster = store(make_cluster)
+    cluster.down()
+    for parity in cluster.dir.glob("archive/shards/*/*.parity"):
+        parity.unlink()
+    cluster.up()
+    cluster.run("evict", "--tier", "disk")
+    assert cluster.status()["totals"]["packs_without_parity_now"] == 0
+    largest_pack(cluster.dir / "archive").unlink()
+    assert np.array_equal(cluster.connect()["a"][:], CELLS)
+
+
+def test_full_caches_take_over_from_a_node_that_stops_while_the_archive_is_away(make_cluster):
+    steps, hot = 210, range(170, 210)
+    cluster = make_cluster(nodes=3, disk="64MiB", memory="128MiB", shards=6)
+    array = cluster.connect(read_ahead=0).create_array(
+        "a", (steps, 16, 8192), "int64", chunks=(1, 1, 8192)
+    )
+
+    def cells(step):
+        return np.random.default_rng(step).integers(-(2**63), 2**63 - 1, array.shape[1:])
+
+    for step in range(steps):
+        array[step] = cells(step)
+    cluster.run("flush")
+    for step in [*range(steps), *hot, *hot, *hot]:
+        array[step]
+    (cluster.dir / "archive").rename(cluster.dir / "away")
+    try:
+        cluster.signal("node-3", signal.SIGTERM)
+        wait_until(lambda: not cluster.pid("node-3"), timeout=200)
+        for step in hot:
+            assert np.array_equal(array[step], cells(step))
+    finally:
+        (cluster.dir / "away").rename(cluster.dir / "archive")
