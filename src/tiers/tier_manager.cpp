@@ -146,6 +146,16 @@ Task<Result<std::shared_ptr<TierManager::HeldBlock>>> TierManager::FetchAndHold(
   co_return block;
 }
 
+Task<Bytes> TierManager::EncodeFromMemory(std::shared_ptr<const Layout> layout, ChunkKey chunk, Version version) {
+  const Image* kept = memory_.Find(chunk);
+  if (kept == nullptr || kept->version != version) co_return Bytes();
+  auto encode = [layout, chunk, version, cells = kept->cells] {
+    const Bytes block = EncodeImage(*layout, chunk, version, cells.Plain());
+    return block.empty() ? EncodeTombstone(chunk, version) : block;
+  };
+  co_return co_await Compute(runtime_, 8 * layout->chunk_bytes(), std::move(encode));
+}
+
 Task<Result<Bytes>> TierManager::GetHedged(std::string object, std::int64_t offset,
                                            std::int64_t size_bytes) {
   return archive_scheduler().Hedge(size_bytes, [=, this, object = std::move(object)] {

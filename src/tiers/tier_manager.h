@@ -71,6 +71,9 @@ class TierManager {
   // The same from its pack alone.
   Task<Result<Bytes>> ReadBlock(ChunkKey chunk, ArchivedImage where, bool merge = false);
 
+  // The block of that image, if memory has it. Otherwise it is empty.
+  Task<Bytes> EncodeFromMemory(std::shared_ptr<const Layout> layout, ChunkKey chunk, Version version);
+
   ParityReader& parity() { return parity_; }
   // Those that `FetchBlock` has had to do without. Whoever mends one takes it out.
   std::set<std::string>& damaged_packs() { return damaged_packs_; }

@@ -6,7 +6,6 @@ import subprocess
 from unittest import mock
 
 import numpy as np
-import pytest
 from buckets import Endpoint
 from harness import upwell as command
 from harness import wait_until

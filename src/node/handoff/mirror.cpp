@@ -171,19 +171,34 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const Feed& feed,
   co_return Status();
 }
 
+// The disk gives up first what memory has, so the hottest chunks may be nowhere else. An image that
+// is not archived yet would take the place of its base.
+std::optional<Version> Mirror::VersionToBequeath(const ChunkKey& chunk) const {
+  const Image* image = stopping_ ? tiers_.memory().Find(chunk) : nullptr;
+  const std::optional<ShardId> shard = image != nullptr ? ShardOf(chunk) : std::nullopt;
+  if (!shard || image->version == Version{} ||
+      image->version > log_.state().shard(*shard).archived_through) {
+    return std::nullopt;
+  }
+  return image->version;
+}
+
 Answered<ListBlocksMethod> Mirror::List(const pb::ListBlocksRequest& request) {
   Answer<pb::ListBlocksResponse> answer;
   served_ += request.has_after() ? 1 : 0;
   const DiskCache& disk = tiers_.disk();
   answer.message.set_serial(disk.serial());
-  if (request.since() == disk.serial()) co_return answer;
-  const std::vector<ChunkKey> chunks = disk.KeysAfter(Decode(request.after()), kBlocksPerPage);
+  if (!request.in_memory() && request.since() == disk.serial()) co_return answer;
+  const ChunkKey after = Decode(request.after());
+  const std::vector<ChunkKey> chunks = request.in_memory()
+                                           ? tiers_.memory().KeysAfter(after, kBlocksPerPage)
+                                           : disk.KeysAfter(after, kBlocksPerPage);
   if (chunks.size() == kBlocksPerPage) Encode(chunks.back(), answer.message.mutable_last());
   for (const ChunkKey& chunk : chunks) {
-    const auto version = disk.VersionOf(chunk, request.since());
+    std::optional<Version> version = disk.VersionOf(chunk, request.since());
+    if (!version && request.in_memory()) version = VersionToBequeath(chunk);
     const auto shard = version ? ShardOf(chunk) : std::nullopt;
     if (!shard || std::ranges::count(request.shards(), Raw(*shard)) == 0) continue;
-    if (request.in_memory() && tiers_.memory().Find(chunk) == nullptr) continue;
     pb::BlockName& name = *answer.message.add_blocks();
     Encode(chunk, name.mutable_chunk());
     name.set_version(Raw(*version));
@@ -193,8 +208,14 @@ Answered<ListBlocksMethod> Mirror::List(const pb::ListBlocksRequest& request) {
 
 Answered<CopyBlockMethod> Mirror::Copy(const pb::BlockName& request) {
   ++served_;
-  UPWELL_CO_LET(block,
-                co_await tiers_.disk().Get(Decode(request.chunk()), Version{request.version()}));
+  const ChunkKey chunk = Decode(request.chunk());
+  const Version version{request.version()};
+  Result<Bytes> found = co_await tiers_.disk().Get(chunk, version);
+  if (!found.ok() && VersionToBequeath(chunk) == version) {
+    found = co_await tiers_.EncodeFromMemory(log_.state().catalog->Find(chunk.array)->layout, chunk,
+                                             version);
+  }
+  UPWELL_CO_LET(block, std::move(found));
   co_return Answer<pb::Empty>{
       .cells = {block},
       .keep = std::make_shared<Semaphore::Permit>(

@@ -12,7 +12,8 @@
 
 namespace upwell {
 
-// Blocks come only from the owner's disk, so the archive's traffic does not grow. Until this node
+// Blocks come only from the owner's disk, and from its memory when it stops, so the archive's
+// traffic does not grow. Until this node
 // is about to be the owner, they go only into free space, which they are the first to give up. A
 // block is checked when it is read, and says which version it is, so nothing here has to be fresh.
 class Mirror {
@@ -51,6 +52,7 @@ class Mirror {
   // A handoff waits for the first two, which leave out the shards that this node will not own.
   enum class Pass : std::uint8_t { kInUse, kNeeded, kAll };
 
+  std::optional<Version> VersionToBequeath(const ChunkKey& chunk) const;
   bool WillOwn(ShardId shard) const;
   bool Needs(const Feed& feed, ShardId shard) const;
   std::optional<ShardId> ShardOf(const ChunkKey& chunk) const;

@@ -4,7 +4,6 @@
 
 #include "log/encoding.h"
 #include "tiers/common/block.h"
-#include "tiers/common/compute.h"
 #include "wire/holder_methods.h"
 #include "wire/peer_names.h"
 
@@ -16,11 +15,10 @@ constexpr std::size_t kMaxCases = 65'536;
 
 }  // namespace
 
-Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& runtime, Caller& caller,
+Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& /*runtime*/, Caller& caller,
                  Counters& counters, TierManager& tiers, RootWriter& roots)
     : log_(log),
       options_(options),
-      runtime_(runtime),
       caller_(caller),
       repaired_images_(counters["repaired_images"]),
       tiers_(tiers),
@@ -94,14 +92,8 @@ Task<Bytes> Rescuer::FromDisk(const ArchivedImage& image) {
 Task<Bytes> Rescuer::FromElsewhere(ShardId shard, const ArchivedImage& image) {
   const auto array = log_.state().catalog->FindReadable(image.chunk);
   if (array == nullptr) co_return Bytes();
-  if (const Image* kept = tiers_.memory().Find(image.chunk);
-      kept != nullptr && kept->version == image.version) {
-    auto encode = [layout = array->layout, image, cells = kept->cells] {
-      const Bytes block = EncodeImage(*layout, image.chunk, image.version, cells.Plain());
-      return block.empty() ? EncodeTombstone(image.chunk, image.version) : block;
-    };
-    co_return co_await Compute(runtime_, 8 * array->layout->chunk_bytes(), std::move(encode));
-  }
+  const Bytes encoded = co_await tiers_.EncodeFromMemory(array->layout, image.chunk, image.version);
+  if (!encoded.empty()) co_return encoded;
   pb::BlockName name;
   Encode(image.chunk, name.mutable_chunk());
   name.set_version(Raw(image.version));

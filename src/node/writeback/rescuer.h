@@ -53,7 +53,6 @@ class Rescuer {
 
   const LogView& log_;
   const NodeOptions& options_;
-  Runtime& runtime_;
   Caller& caller_;
   std::int64_t& repaired_images_;
   TierManager& tiers_;

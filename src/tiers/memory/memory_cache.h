@@ -75,6 +75,8 @@ class MemoryCache {
   void DropIf(Filter unwanted);
   Task<> AwaitDrops() { co_await sweeping_.Join(); }
   Task<> ForEachKey(std::function<void(const ChunkKey&)> visit) const;
+  // Up to `limit` keys after `after`, in order. `Find` may not give them all.
+  std::vector<ChunkKey> KeysAfter(const ChunkKey& after, std::size_t limit) const;
 
  private:
   struct Entry {
