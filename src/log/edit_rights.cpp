@@ -53,6 +53,8 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
       return edit.set_attributes().array() != 0
                  ? CheckWrite(rights, catalog, edit.set_attributes().array())
                  : rights.CheckWrite(edit.set_attributes().group());
+    case pb::Edit::kDeclare:
+      return rights.CheckWrite(edit.declare().name());
     case pb::Edit::kResize:
       return CheckWrite(rights, catalog, edit.resize().array());
     case pb::Edit::kDrop:
@@ -61,6 +63,8 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
       return CheckWrite(rights, catalog, edit.publish().array());
     case pb::Edit::kUnpublish:
       return CheckWrite(rights, catalog, edit.unpublish().array());
+    case pb::Edit::kClearCells:
+      return CheckWrite(rights, catalog, edit.clear_cells().array());
     case pb::Edit::kTake:
       return CheckWrite(rights, catalog, edit.take().array());
     case pb::Edit::kWatch:
