@@ -18,7 +18,9 @@ Leaving these puts unchecked, as the tester proposed, would have brought back th
 
 **Cost.** Behind a slow archive, a full cache may lack the chunks that were written last.
 
-**Still open.** While the archive is away, a full cache takes nothing from a node that stops. Reads of those chunks fail until that node or the archive is back.
+**Left in 0.4.0.** While the archive was away, a full cache took nothing from a node that stopped. Reads of those chunks failed until that node or the archive was back.
 
-**Tests.** `DiskCache.OffersNeitherWaitForASlowArchiveNorKeepItBusy` and `DiskCache.TakesOneBlockAfterAnotherWithoutACheckBetweenEachTwo`.
-`tests/known_bugs/disks/full_cache_takes_nothing_over_while_the_archive_is_away.py` is expected to fail.
+**The end.** [Parity](parity.md) replaced the checks. We expected that to cure this too, and its script still failed. The heirs now took all 50 MiB of the stopping
+node's disk, but some of the hottest chunks were only in its memory. A stopping node now also hands over the archived images that its disk lacks.
+
+**Test.** `test_full_caches_take_over_from_a_node_that_stops_while_the_archive_is_away` in `tests/cluster/test_parity.py`.

@@ -44,10 +44,9 @@ And one failed read of the disk used to drop a last copy. It now stays until it 
 
 The checks caused [two bugs of their own](bug-eviction-checks-hold-others-up.md).
 
-**What is left.** The journal takes the room of all other blocks without a check. Writes must collect on the disks while the archive is slow or away, and only
-the archive can tell which copies are the last. The one whole cure is a cache that never borrows the journal's room, and so has an eighth of the disk. That was not built.
-From reading, one narrower way remains: a newer image replaces an unchecked older one before it is archived itself.
+**What was left in 0.4.0.** The journal took the room of all other blocks without a check. Writes must collect on the disks while the archive is slow or away, and only
+the archive could tell which copies were the last. [Parity](parity.md) ended that, and the checks were deleted. `Rescuer` and the keeping of known last copies
+stay, for packs that parity cannot rebuild.
 
 **Tests.** `LastCopy.*` in `tests/scenarios/last_copy_test.cpp`, `LastCopies.KeepTheirRoomWhileWritesFillTheDisk`, `DiskCache.KeepsALastCopyForAsLongAsItIsOne`,
-`DiskCache.ShrinksNoFurtherThanItsLastCopiesAllow`, `DiskCache.ChecksASpareBlockBeforeItGoes`, and
-`tests/cluster/test_last_copy.py`. There, `test_a_full_cache_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met` shows what is left, and fails in some runs.
+and `DiskCache.ShrinksNoFurtherThanItsLastCopiesAllow`. `tests/cluster/test_last_copy.py` now passes by parity.

@@ -103,9 +103,10 @@ Health Judge(const ClusterStatus& status) {
     says.push_back(fmt::format("Moving {} between nodes.", Count(status.shards_moving, "shard")));
   }
   if (const std::int64_t bare = CounterOf(Totals(status), "packs_without_parity_now"); bare > 0) {
-    says.push_back(fmt::format(
-        "The archive lacks parity for {}, so damage there could lose cells. Nodes are adding it.",
-        Count(bare, "pack")));
+    says.push_back(
+        fmt::format("The archive lacks parity for {}, so damage there could lose cells. Nodes add "
+                    "it as they can.",
+                    Count(bare, "pack")));
   }
   if (const std::int64_t backlog = CounterOf(Totals(status), "backlog_bytes_now"); backlog > 0) {
     says.push_back(fmt::format("The archive is behind by {}, which waits on the nodes' disks.",

@@ -146,7 +146,8 @@ Task<Result<std::shared_ptr<TierManager::HeldBlock>>> TierManager::FetchAndHold(
   co_return block;
 }
 
-Task<Bytes> TierManager::EncodeFromMemory(std::shared_ptr<const Layout> layout, ChunkKey chunk, Version version) {
+Task<Bytes> TierManager::EncodeFromMemory(std::shared_ptr<const Layout> layout, ChunkKey chunk,
+                                          Version version) {
   const Image* kept = memory_.Find(chunk);
   if (kept == nullptr || kept->version != version) co_return Bytes();
   auto encode = [layout, chunk, version, cells = kept->cells] {

@@ -72,7 +72,8 @@ class TierManager {
   Task<Result<Bytes>> ReadBlock(ChunkKey chunk, ArchivedImage where, bool merge = false);
 
   // The block of that image, if memory has it. Otherwise it is empty.
-  Task<Bytes> EncodeFromMemory(std::shared_ptr<const Layout> layout, ChunkKey chunk, Version version);
+  Task<Bytes> EncodeFromMemory(std::shared_ptr<const Layout> layout, ChunkKey chunk,
+                               Version version);
 
   ParityReader& parity() { return parity_; }
   // Those that `FetchBlock` has had to do without. Whoever mends one takes it out.

@@ -228,6 +228,17 @@ TEST(Parity, IsCountedUntilOlderPacksHaveIt) {
   EXPECT_EQ(c.ReadAll(), "");
 }
 
+TEST(Parity, LeavesAFullArchiveTheRoomThatItTakesToFreeMore) {
+  ArchivedOnce c(24h, /*parity=*/false);
+  c.archive.capacity_bytes = kMiB;
+  c.scenario.cluster.node_options().limits.parity.enabled = true;
+  c.Restart();
+  EXPECT_EQ(c.Total("archive_parity_bytes"), 0);
+  c.archive.capacity_bytes = kGiB;
+  c.world.RunFor(30s);
+  EXPECT_EQ(c.Total("packs_without_parity_now"), 0);
+}
+
 TEST(Parity, AnOlderPackThatIsDamagedAlreadyIsRescuedBeforeAnEviction) {
   ArchivedOnce c(24h, /*parity=*/false);
   const auto size = [](const auto& object) { return object.second.size(); };

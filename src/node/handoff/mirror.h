@@ -13,9 +13,9 @@
 namespace upwell {
 
 // Blocks come only from the owner's disk, and from its memory when it stops, so the archive's
-// traffic does not grow. Until this node
-// is about to be the owner, they go only into free space, which they are the first to give up. A
-// block is checked when it is read, and says which version it is, so nothing here has to be fresh.
+// traffic does not grow. Until this node is about to be the owner, they go only into free space,
+// which they are the first to give up. A block is checked when it is read, and says which version
+// it is, so nothing here has to be fresh.
 class Mirror {
  public:
   Mirror(const LogView& log, const NodeOptions& options, Caller& caller, Counters& counters,

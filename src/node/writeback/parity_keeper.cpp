@@ -15,11 +15,12 @@ constexpr Duration kUnsoundPackRest = 10min;
 
 }  // namespace
 
-ParityKeeper::ParityKeeper(const LogView& log, const NodeOptions& options, GuardedArchive& archive,
+ParityKeeper::ParityKeeper(const LogView& log, const NodeOptions& options, RootWriter& roots,
                            Counters& counters, TierManager& tiers)
     : log_(log),
       options_(options),
-      archive_(archive),
+      roots_(roots),
+      archive_(roots.archive()),
       tiers_(tiers),
       repaired_packs_(counters["repaired_packs"]),
       repaired_parity_(counters["repaired_parity"]),
@@ -47,6 +48,8 @@ Task<> ParityKeeper::Run() {
       const MonotonicTime began = Now();
       const Status status = co_await (looks ? Look(id) : StoreNextSet(id));
       if (!status.ok()) {
+        if (!looks && !std::exchange(shard.has_warned, true))
+          spdlog::warn("cannot store parity for shard {}: {}", Raw(id), status.message());
         shard.work = {};
         shard.due = Now() + kPeriodsAfterFailure * options_.upkeep_period +
                     kRestsPerFailure * (Now() - began);
@@ -135,6 +138,7 @@ Task<Result<std::vector<ObjectId>>> ParityKeeper::Store(ShardId shard,
                                                         std::vector<StoredPack> packs,
                                                         std::uint32_t generation) {
   const std::int64_t largest = std::ranges::max(packs, {}, &StoredPack::size_bytes).size_bytes;
+  UPWELL_CO_TRY(co_await roots_.CheckReserve(largest));
   const auto memory = co_await tiers_.memory().Reserve(MemoryUse::kWriteBack, 3 * largest);
   auto unsound = co_await StoreSet(tiers_.index().pages(), shard, std::move(packs), generation);
   if (unsound.ok()) tiers_.index().shards_with_new_sets().insert(shard);

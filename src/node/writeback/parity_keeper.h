@@ -6,9 +6,9 @@
 #include <string>
 
 #include "base/counters.h"
-#include "node/archive/guarded_archive.h"
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
+#include "node/writeback/root_writer.h"
 #include "tiers/archive/stored_sets.h"
 #include "tiers/tier_manager.h"
 
@@ -19,7 +19,7 @@ namespace upwell {
 // deletes nothing: the collector does, once it sees the new set.
 class ParityKeeper {
  public:
-  ParityKeeper(const LogView& log, const NodeOptions& options, GuardedArchive& archive,
+  ParityKeeper(const LogView& log, const NodeOptions& options, RootWriter& roots,
                Counters& counters, TierManager& tiers);
 
   Task<> Run();
@@ -44,6 +44,7 @@ class ParityKeeper {
     MonotonicTime due = MonotonicTime::min();  // For a look.
     ParityWork work;
     std::int64_t lacking_count = 0;
+    bool has_warned = false;
     std::map<ObjectId, MonotonicTime> unsound;  // Packs that are left out of sets until then.
   };
 
@@ -60,6 +61,7 @@ class ParityKeeper {
 
   const LogView& log_;
   const NodeOptions& options_;
+  RootWriter& roots_;
   GuardedArchive& archive_;
   TierManager& tiers_;
   std::int64_t& repaired_packs_;

@@ -15,15 +15,15 @@ constexpr std::size_t kMaxCases = 65'536;
 
 }  // namespace
 
-Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& /*runtime*/, Caller& caller,
-                 Counters& counters, TierManager& tiers, RootWriter& roots)
+Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& /*runtime*/,
+                 Caller& caller, Counters& counters, TierManager& tiers, RootWriter& roots)
     : log_(log),
       options_(options),
       caller_(caller),
       repaired_images_(counters["repaired_images"]),
       tiers_(tiers),
       roots_(roots),
-      parity_(log, options, roots.archive(), counters, tiers) {
+      parity_(log, options, roots, counters, tiers) {
   roots.AddToEachWriteBack(std::bind_front(&Rescuer::AddCopies, this));
   tiers.disk().Protect([this](const ChunkKey& chunk) {
     return HasCase(chunk) || log_.state().damaged.contains({chunk, Version{}, LostPiece::kImage});

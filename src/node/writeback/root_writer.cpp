@@ -69,14 +69,14 @@ Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views
 
 // Nothing is collected before a new recovery point, so cells must leave room for one. They leave as
 // much again until something has been freed, for the writes that the point must then include.
-Task<Status> RootWriter::CheckReserve() {
+Task<Status> RootWriter::CheckReserve(std::int64_t more_bytes) {
   const std::optional<std::int64_t> free_bytes = co_await archive_.FreeBytes();
   const LogState& state = log_.state();
   const bool frees = log_.machine().checkpoint().last_freed > state.recoverable;
   const std::int64_t reserve_bytes =
       (frees ? 1 : 2) * (kLeastReserveBytes + std::ssize(state.shards) * kReserveBytesPerShard +
                          kReservedCatalogs * state.catalog->charge_bytes());
-  if (free_bytes.value_or(reserve_bytes) >= reserve_bytes) co_return Status();
+  if (!free_bytes || *free_bytes >= reserve_bytes + more_bytes) co_return Status();
   co_return Error(Code::kNoSpace,
                   "the archive is full, but for the room that it takes to free more");
 }

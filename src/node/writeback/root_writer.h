@@ -50,6 +50,9 @@ class RootWriter {
   using Pause = std::shared_ptr<const GuardedArchive::Uploads>;
   Pause PauseWriteBack(ShardId shard);
 
+  // Fails with kNoSpace unless the archive could take that much more, and still free room.
+  Task<Status> CheckReserve(std::int64_t more_bytes = 0);
+
   GuardedArchive& archive() const { return archive_; }
   std::int64_t pack_bytes() const { return pack_bytes_; }
 
@@ -62,7 +65,6 @@ class RootWriter {
   };
 
   Task<Status> TryToAdvance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back);
-  Task<Status> CheckReserve();
   Task<> DiscardAbandoned(ShardId shard);
   Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer,
                        std::vector<LostPiece> lost_bases = {});

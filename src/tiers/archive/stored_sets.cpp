@@ -24,7 +24,7 @@ Task<Status> CheckRange(PageStore& pages, std::string name, std::int64_t offset,
     for (std::int64_t done = 0; done < size_bytes; done += kRangeRequestBytes) {
       const std::int64_t bytes = std::min(kRangeRequestBytes, size_bytes - done);
       UPWELL_CO_LET(part, co_await ReadRange(pages.archive(), name, offset + done, bytes));
-      co_await checksum.Add(std::vector(1, std::move(part)));
+      co_await checksum.Add(std::vector(1, part));
       if (pace) co_await pace(bytes);
     }
     if (checksum.value() == expected) co_return Status();
