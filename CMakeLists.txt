@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Upwell VERSION 0.4.0 LANGUAGES C CXX)
+project(Upwell VERSION 0.5.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -62,10 +62,16 @@ endif()
 
 if(UPWELL_TESTS)
   enable_testing()
-  add_subdirectory(tests)
   if(UPWELL_SANITIZE MATCHES address)
     add_subdirectory(tests/fuzz)
-  elseif(UPWELL_SANITIZE MATCHES thread)
+    # The branches of tests need not guide the fuzzers.
+    add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fno-sanitize=fuzzer-no-link>)
+  endif()
+  add_subdirectory(tests)
+  foreach(folder sim scenarios) # These read no real clock, so the check lets them give way.
+    set_property(DIRECTORY tests/${folder} PROPERTY LABELS simulated)
+  endforeach()
+  if(UPWELL_SANITIZE MATCHES thread)
     add_executable(api_stress tests/cluster/api_stress.cpp)
     target_link_libraries(api_stress upwell_api)
   elseif(NOT UPWELL_SANITIZE)

@@ -206,6 +206,8 @@ class Cluster {
   // A commit that fails leaves its tickets as they were.
   Status Commit(const Transaction& transaction) const;
   void CommitAsync(Transaction transaction, std::function<void(Status)> done) const;
+  // Issues a `RankPart::key` for one run. Hand it to all of that run's ranks. It is plain text.
+  static std::string NewKey();
   // Begins a run of collective writes, and gives what to copy into each of its transactions. The
   // ranks then meet in the background, and not only at their first write.
   RankPart JoinRun(RankPart part) const;
@@ -239,9 +241,6 @@ class Cluster {
                                 const std::string& name = "") const;
   Result<Snapshot> OpenSnapshot(const std::string& name) const;
   Result<std::vector<SnapshotInfo>> ListSnapshots() const;
-
-  // Whether listings keep `reused_at`, which they do once every node runs 0.4.0.
-  Result<bool> NotesReusedNames() const;
 
   // These four take as long as they need, while the cluster answers. `progress` may be empty.
   using Progress = std::function<void(std::int64_t shards_left)>;

@@ -3,7 +3,6 @@
 import json
 import threading
 from pathlib import Path
-from unittest.mock import Mock
 from urllib.parse import quote
 
 import netCDF4
@@ -16,7 +15,6 @@ from served import needs, serving, tool
 from xarray.testing import assert_equal, assert_identical
 
 import upwell
-from upwell._serving import callers
 
 SAMPLES = sorted((Path(__file__).resolve().parents[3] / "shared/data/netcdf").glob("*.nc"))
 TEXT = 'say "hi" \\ ; } {\n%41 <b>é😀'
@@ -150,12 +148,6 @@ def test_characters_and_repeated_dimensions_are_served_as_exported(server, store
         assert_served_as_exported(server, store[name], tmp_path)
 
 
-def test_nothing_is_served_until_the_cluster_notes_reused_names():
-    old_cluster = Mock(**{"connect.return_value.notes_reused_names.return_value": False})
-    with pytest.raises(upwell.Unavailable, match=r"needs 0\.4\.0 on every node"):
-        callers.session_for(old_cluster, "token")
-
-
 def test_a_dataset_without_steps_opens_and_grows(server, store, name):
     array = store.create_group(name).create_array("a", (0, 2), "f4", dims=("time", "x"))
     store[name].create_array("x", 2, "f4", dims="x")[...] = [5, 6]
@@ -179,6 +171,26 @@ def test_public_samples_are_served_as_they_are_exported(server, store, name, sam
 def test_tensorstore_reads_an_array(server, ocean, version):
     got = server.tensorstore(f"/zarr/{ocean.name}", version).read().result()
     assert bits(got) == bits(ocean[...])
+
+
+@pytest.mark.parametrize("key", ["c/0", "0", "zarr.json"])
+def test_a_range_of_bytes_is_served(server, store, name, key):
+    store.create_array(name, 16, "i4")[:] = np.arange(16)
+    _, whole = server.get(path := f"/zarr/{name}/{key}")
+    spans = {"8-15": np.s_[8:16], "0-0": np.s_[:1], "60-": np.s_[60:], "-4": np.s_[-4:]}
+    for text, span in (spans | {"3-99999": np.s_[3:], "-99999": np.s_[:]}).items():
+        assert server.get(path, Range=f"bytes={text}") == (206, whole[span])
+    assert server.get(path, Range=f"bytes={len(whole)}-")[0] == 416
+    for odd in ("bytes=0-1,4-5", "bytes=5-1", "cells=0-1"):
+        assert server.get(path, Range=odd) == (200, whole)
+
+
+def test_a_failure_does_not_pass_for_a_range_of_one_byte(server, store, name):
+    array = store.create_array(name, (2, 4), "i1", dims=("time", "x"), chunks=(1, 4))
+    array[...] = 1
+    array.drop(time=slice(0, 1))
+    assert server.get(f"/zarr/{name}/c/0/0", Accept="*/*") == (200, b"!")
+    assert server.get(f"/zarr/{name}/c/0/0", Accept="*/*", Range="bytes=0-0")[0] == 410
 
 
 @needs("ncdump", "ncks", "cdo")
@@ -208,10 +220,13 @@ def test_the_netcdf_tools_read_a_forecast(server, forecast, tmp_path):
 
 
 @needs("gdal_translate")
-def test_gdal_reads_an_array(server, store, name, tmp_path):
+@pytest.mark.parametrize(
+    "path", ["/gdal/{}/a%20b%23.json", "/gdal/{}.json:/a b%23", "/zarr/{}/a%20b%23"]
+)
+def test_gdal_reads_an_array(server, store, name, tmp_path, path):
     cells = np.random.default_rng(0).random((700, 900), "f4")
-    store.create_array(name, cells.shape, "f4", chunks=(512, 512))[...] = cells
-    assert server.gdal(f"/zarr/{name}", tmp_path / "raw").returncode == 0
+    store.create_array(f"{name}/a b#", cells.shape, "f4", chunks=(512, 512))[...] = cells
+    assert server.gdal(path.format(name), tmp_path / "raw").returncode == 0
     assert (tmp_path / "raw").read_bytes() == cells.tobytes()
 
 
@@ -225,7 +240,7 @@ def test_what_dap_cannot_hold_is_refused_by_name(server, store, name):
     for variable, reason in {"wave": "complex", "id": str(2**53 + 1), "text": "NUL"}.items():
         status, body = server.get(f"/dap/{name}.dods?{variable}")
         assert status == 400 and variable.encode() in body and reason.encode() in body
-    with server.netcdf(f"/dap/{name}#noprefetch") as file:
+    with server.netcdf(server.current(f"/dap/{name}") + "#noprefetch") as file:
         assert file.big == str(2**63 - 1)
         assert "wave" in file.upwell_not_served and "inner" in file.upwell_not_served
         assert file["gaps"][:].tolist() == [4, None]
@@ -264,13 +279,18 @@ def test_names_stay_text(server, store, name, odd):
 def test_one_dap_request_is_one_version(server, store, name):
     group = store.create_group(name)
     arrays = [group.create_array(key, 64, "i4", dims="n", chunks=(8,)) for key in "abc"]
-    done = threading.Event()
+    done, asked = threading.Event(), threading.Event()
 
     def write():
         for value in range(2**31):
             with store.transaction() as all_three:
                 for array in arrays:
                     all_three.write(array, ..., value)
+            if value % 2:  # So some requests are overtaken, and others are not.
+                for _ in range(2):
+                    asked.clear()
+                    while not (asked.wait(0.1) or done.is_set()):
+                        pass
             if done.is_set():
                 return
 
@@ -278,7 +298,11 @@ def test_one_dap_request_is_one_version(server, store, name):
     writer.start()
     try:
         while len(seen) < 20:
-            data = server.get(f"/dap/{name}.dods")[1].split(b"Data:\n")[1]
+            status, body = server.get(server.current(f"/dap/{name}") + ".dods")
+            asked.set()
+            if status == 410:
+                continue
+            data = body.split(b"Data:\n")[1]
             (value,) = np.unique(np.frombuffer(data, ">i4").reshape(3, 66)[:, 2:])
             seen.add(value)
     finally:
@@ -286,7 +310,7 @@ def test_one_dap_request_is_one_version(server, store, name):
         writer.join()
 
 
-def test_zarr_is_fresh_and_a_snapshot_is_not(server, store, ocean):
+def test_a_write_ends_an_address_but_not_a_snapshots(server, store, ocean):
     name, before = ocean.name, ocean[...]
     ocean.snapshot(f"{name}/before")
     frozen = f"/snapshots/{name}/before"
@@ -294,8 +318,10 @@ def test_zarr_is_fresh_and_a_snapshot_is_not(server, store, ocean):
     assert bits(live[...]) == bits(before)
     ocean[...] = -1
     ocean.resize(time=7, x=13)
-    assert (live[...] == -1).all()
-    assert bits(server.zarr(f"/zarr/{name}")[...]) == bits(ocean[...])
+    with pytest.raises(Exception, match="410"):
+        live[...]
+    live = server.zarr(server.current(f"/zarr/{name}"))
+    assert bits(live[...]) == bits(ocean[...])
     assert bits(kept[...]) == bits(before)
     with server.netcdf(f"{frozen}/dap/{name}") as file:
         assert bits(file[name][...]) == bits(before)
@@ -493,13 +519,10 @@ def test_an_address_outlasts_ordinary_work(server, store, name):
     run["t"].attrs.update(long_name="Temperature")
     run.create_array("mask", 3000, "i2", dims="x").attrs["scale_factor"] = 2.0
     run.delete("mask")
-    run["time"][1] = 6
-    run.unpublish(0)
-    run["time"][0] = 0
-    for hour in range(0, 36, 6):
+    for hour in range(24, 48, 6):
         run.append({"time": hour, "t": np.full(3000, hour + 0.5)})
     assert server.current(f"/dap/{name}") == f"/dap/{name}"
-    assert all(read()[0] == 0.5 for read in opened)
+    assert all(read()[0] == 0 for read in opened)
 
 
 def curved(shift=0.0):
@@ -523,10 +546,12 @@ def test_a_write_that_changes_any_coordinate_ends_the_address(server, store, nam
     upwell.to_upwell(curved(), store.url(name))
     upwell.to_upwell(curved(), store.url(name), mode="r+")
     store[name]["t"][...] = 5
-    assert server.get(chunk := f"/zarr/{name}/t/c/0/0")[0] == 200
+    cells = server.current(f"/dap/{name}") + ".dods?t"
+    assert server.get(cells)[0] == 200
     change(store[name])
-    assert server.get(f"/dap/{name}.dods?t")[0] == 410
-    assert server.get(server.current(f"/zarr/{name}") + chunk.partition(name)[2])[0] == 200
+    status, body = server.get(cells)
+    assert status == 410 and b"another dataset" in body
+    assert server.get(server.current(f"/zarr/{name}") + "/t/c/0/0")[0] == 200
 
 
 @pytest.mark.parametrize("dtype", ["f4", "i4"])
@@ -536,6 +561,7 @@ def test_a_coordinate_that_is_written_in_tiles_and_named_later(server, store, na
     lat[0, 0], lat[0, 1] = 1, 2
     run.create_array("t", (2, 2), "f4", dims=("y", "x")).attrs["coordinates"] = "lat"
     lat[1, 0], lat[1, 1] = 3, 4
+    run["t"][...] = 0
     assert server.get(f"/dap/{name}.dods?t")[0] == 200
     lat[0, 1] = 5
     assert server.get(f"/dap/{name}.dods?t")[0] == 410
@@ -554,11 +580,10 @@ def test_withdrawn_steps_are_left_out(server, store, name, steps_in_chunk):
         assert steps_in_chunk == 1 or array[2, 0] == 12  # Never fill.
 
     def datasets():
-        yield xr.open_dataset(server.with_password(f"/dap/{name}"), decode_times=False)
+        dap, path = (server.current(f"/{protocol}/{name}") for protocol in ("dap", "zarr"))
+        yield xr.open_dataset(server.with_password(dap), decode_times=False)
         for version in (2, 3):
-            yield xr.open_zarr(
-                server.store(f"/zarr/{name}"), zarr_format=version, decode_times=False
-            )
+            yield xr.open_zarr(server.store(path), zarr_format=version, decode_times=False)
 
     for data in datasets():
         assert data.time.values.tolist() == data.t[:, 0].values.tolist() == [0, 6]
@@ -570,16 +595,21 @@ def test_withdrawn_steps_are_left_out(server, store, name, steps_in_chunk):
 
 
 @pytest.mark.parametrize("calendar", ["standard", "noleap"])
-def test_an_address_outlasts_xarrays_updates(server, store, name, calendar):
+def test_an_address_outlasts_xarrays_additions_but_not_its_overwrites(
+    server, store, name, calendar
+):
     time = xr.date_range("2030-01-01", periods=6, calendar=calendar)
     data = xr.Dataset({"v": (("time", "x"), np.ones((6, 2)))}, {"time": time, "x": [1, 2]})
     url = store.url(name)
     upwell.to_upwell(data.isel(time=slice(0)), url)
     upwell.to_upwell(data, url, append_dim="time")
-    upwell.to_upwell(data.assign(w=data.v), url, mode="a")
+    upwell.to_upwell(data.rename(v="w"), url, mode="a")
+    assert xr.load_dataset(server.with_password(f"/dap/{name}")).w[2, 0] == 1
     upwell.to_upwell(data + 1, url, mode="r+")
     upwell.to_upwell(data.isel(time=[2]) + 2, url, region="auto")
-    assert xr.load_dataset(server.with_password(f"/dap/{name}")).v[2, 0] == 3
+    status, body = server.get(f"/dap/{name}.dods?v")
+    assert status == 410 and b"two versions" in body
+    assert xr.load_dataset(server.with_password(server.current(f"/dap/{name}"))).v[2, 0] == 3
 
 
 def test_hidden_names_are_not_served(server, store, name):
@@ -631,7 +661,7 @@ def test_published_steps_keep_their_indices(server, forecast):
 
 @pytest.fixture
 def rolling(store, name):
-    group = store.create_group(name)
+    group = store.create_group(name, steps="t")
     group.create_array("t", 0, "i4", dims="t", attrs={"units": "days since 2030-01-01"})
     group.create_array("sst", (0, 3000), "f4", dims=("t", "x"))
     group.retain(4)
@@ -684,8 +714,10 @@ def test_a_large_reply_is_streamed_and_a_huge_one_refused(server, store, name):
 def test_a_reply_that_fails_halfway_is_an_error(server, store, name):
     array = store.create_array(name, 2**23, "i8")
     array[-1] = 2**53 + 1
-    with server.netcdf(f"/dap/{name}") as file, pytest.raises(RuntimeError):
-        file[name][:]
+    with server.netcdf(server.current(f"/dap/{name}")) as file:
+        assert file[name][0] == 0
+        with pytest.raises(RuntimeError):
+            file[name][:]
 
 
 def test_a_stride_may_end_on_the_last_cell(server, store, name):
@@ -721,3 +753,47 @@ def test_bad_requests_get_messages(server, ocean):
     ):
         assert server.get(path)[0] == 404
     assert server.get(f"/zarr/{name}/c/0/0/0", "PUT")[0] == 405
+
+
+def test_a_group_that_has_declared_nothing_serves_no_unpublished_step(server, store, name):
+    def shape():
+        return server.zarr(f"/published/zarr/{name}")["run/sst"].shape
+
+    sst = store.create_array(f"{name}/run/sst", (3, 4), "f4", dims=("step", "x"))
+    assert shape() == (0, 4)
+    sst.publish(0)
+    assert shape() == (1, 4)
+    store.create_array(f"{name}/run/mask", (5, 4), "i1", dims=("y", "x"))
+    status, body = server.get(f"/published/zarr/{name}/zarr.json")
+    assert status == 400 and b"set_steps" in body
+    store[f"{name}/run"].set_steps("step")
+    assert shape() == (1, 4)
+
+
+def test_steps_that_are_withdrawn_along_two_dimensions_are_not_served(server, store, name):
+    for dim in ("time", "day"):
+        array = store.create_array(f"{name}/by_{dim}", 0, "f4", dims=dim)
+        array.append([1, 2])
+        array.unpublish(1)
+    for path in (f"/zarr/{name}/zarr.json", f"/published/dap/{name}.dds"):
+        status, body = server.get(path)
+        assert status == 400 and b"'day', 'time'" in body
+
+
+def test_each_run_is_served_with_its_own_steps_and_without_declarations(server, store, name):
+    top = store.create_group(name, steps="time")
+    top.set_members("m*")
+    top.set_cycles("m%n")
+    for path in ("", "m0/", "normals/"):
+        top.create_array(f"{path}time", 3, "i4", dims="time")[:] = range(3)
+    published = {"sst": 3, "nest/sst": 2, "m0/sst": 1, "normals/sst": 3}
+    for path in published:
+        top.create_array(path, 3, "f4", dims="time")[:] = 1
+    for path, steps in published.items():
+        for step in range(steps):
+            top[path].publish(step)
+    tree = server.zarr(f"/published/zarr/{name}")
+    assert [tree[f"{at}sst"].shape[0] for at in ("", "nest/", "m0/", "normals/")] == [2, 2, 1, 3]
+    for path in (f"/zarr/{name}/zarr.json", f"/dap/{name}.das"):
+        status, body = server.get(path)
+        assert status == 200 and b"upwell:" not in body

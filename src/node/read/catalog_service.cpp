@@ -39,8 +39,7 @@ void EncodeMap(const LogState& state, bool leases, pb::ClusterMap& map) {
     out->set_address(node.registration.address());
     out->set_state(StateOf(state, node));
     out->set_machine(node.registration.machine());
-    if (Level{node.registration.level()} >= Level::kRelease04)
-      out->set_pause_group(groups.numbers[id]);
+    out->set_pause_group(groups.numbers[id]);
     out->set_quarantine(node.quarantine);
     out->set_boot_id(node.registration.boot_id());
     out->set_rack(node.registration.rack());
@@ -144,9 +143,12 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
   } else {
     if (request.has_levels()) job.levels = std::min<std::uint32_t>(request.levels(), kMaxNameBytes);
     job.of_snapshots = request.list_snapshots();
+    if (!job.snapshot && log_.state().level >= Level::kRelease05)
+      job.write_marks = log_.state().write_marks;
     const std::shared_ptr<const Catalog> catalog = job.catalog;
     ListingPage page = co_await List(std::move(job));
     listing = std::move(page.entries);
+    *answer.message.mutable_write_marks() = std::move(page.write_marks);
     if (page.next) {
       listed_.Keep(catalog, Now());
       answer.message.mutable_next_page()->set_catalog_digest(catalog->digest());
