@@ -37,9 +37,24 @@ member catches up it checks the leader's log against the log's own checksums, an
 **A wrong guess.** The first unit test flipped bits that the member never served, although its hash changed. Its database was under a KiB, and it seems that etcd reads so
 small a one from a copy in memory. The test now stores more, and flips until the member's own answers show the damage.
 
+## A member that skips entries
+
+A second tester flipped random places in one member, and hit `consistent_index`, which says how much of Raft's log the database holds. Raised, it makes the member
+pass over entries. That broke two assumptions.
+
+If it skips a few, it misses an append and takes no later one, but its head keeps the right distance. A node that had last asked etcd before that append took its word: a barrier was stale, and an
+append was acknowledged that the others refused. So a member's word now counts only for a head beyond the one that the node first learned, and an append that needed the majority
+is read back from it. That costs a node's first append two more calls.
+
+If it skips many, it votes but answers no write. `up` failed after 90 s, and no restart replaced it. A time limit would blame a member that is only slow. So a key is put through
+another member, and this one is blamed only if it has applied that entry and its revision has not moved.
+
+## What remains
+
 **Cost.** A node must reach two members to start, to read the log from etcd, and after a call has failed. It reads those bytes twice. A member's restart reads the log from two peers.
 
 **Left.** `status` finds a damaged head on any member, but other damage only once the committer has read it. Such a batch or snapshot goes at the next trim.
-If one of the other two members is down too, reads of what differs wait for it.
+If one of the other two members is down too, reads of what differs wait for it. While a member skips entries, no other can rejoin, so restart that one first.
+Nothing looks for damage in a running member's files that it does not read, so damage in two members can add up unseen.
 
 **Tests.** `tests/unit/host/damaged_etcd_test.cpp` and `tests/cluster/test_etcd_damage.py`.

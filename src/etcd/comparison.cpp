@@ -90,6 +90,24 @@ std::optional<int> FindOutvoted(const EtcdEnsemble& ensemble, const std::vector<
   return {};
 }
 
+// A member that is only slow must not be blamed. But one that has applied a put has a new revision.
+bool SkipsEntries(const EtcdEnsemble& ensemble, int member, const std::vector<int>& others) {
+  const auto status_of = [&](int asked) {
+    const auto status = ensemble.Control({asked}, {"endpoint", "status", "-w=json"});
+    return status.ok() ? *status : std::string();
+  };
+  const std::string before = status_of(member);
+  if (JsonNumber(before, "leader") == 0) return false;
+  for (const int other : others) {
+    if (other == member || !ensemble.Control({other}, {"put", kProbeKey, "-"}).ok()) continue;
+    const std::uint64_t put_by = JsonNumber(status_of(other), "raftIndex");
+    std::ignore = ensemble.Write({other});
+    return put_by > 0 && JsonNumber(status_of(member), "raftAppliedIndex") >= put_by &&
+           JsonNumber(status_of(member), "revision") == JsonNumber(before, "revision");
+  }
+  return false;
+}
+
 Result<std::uint64_t> CheckLogOf(const EtcdEnsemble& ensemble, int member,
                                  const std::string& prefix) {
   UPWELL_LET(runtime, HostRuntime::Create());

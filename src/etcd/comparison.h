@@ -17,6 +17,10 @@ Result<bool> IsOutvoted(const EtcdEnsemble& ensemble, int member, const std::vec
 // Gives nothing if there is none, or if it cannot be told now.
 std::optional<int> FindOutvoted(const EtcdEnsemble& ensemble, const std::vector<int>& members);
 
+// Whether the member passes over the entries of Raft's log, as it does if its database says that it
+// has applied them. It then votes, but answers no write. False if that cannot be told now.
+bool SkipsEntries(const EtcdEnsemble& ensemble, int member, const std::vector<int>& others);
+
 // Checks one member's copy of Upwell's log against the log's own checksums, and gives its last
 // batch. Fails with kDataLoss if it is damaged.
 Result<std::uint64_t> CheckLogOf(const EtcdEnsemble& ensemble, int member,

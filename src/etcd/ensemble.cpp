@@ -151,9 +151,9 @@ Status EtcdEnsemble::Retry(const Watch& watch, const std::function<Status()>& at
   }
 }
 
-// Deleting a key that never exists goes through Raft like any write, even if etcd is full.
+// Deleting a key that does not exist goes through Raft like any write, even if etcd is full.
 Status EtcdEnsemble::Write(const std::vector<int>& members) const {
-  return Control(members, {"del", "upwell-probe"}).status();
+  return Control(members, {"del", kProbeKey}).status();
 }
 
 Status EtcdEnsemble::AwaitWrite(const std::vector<int>& members, const Watch& watch) {

@@ -11,6 +11,9 @@
 
 namespace upwell {
 
+// Shows whether a member takes writes. No node reads it.
+inline constexpr const char* kProbeKey = "upwell-probe";
+
 // For a member that runs only briefly, and that no node is to find.
 Result<std::string> UnusedLoopbackAddress();
 

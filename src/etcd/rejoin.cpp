@@ -243,6 +243,8 @@ class Rejoining {
       // One that has committed other entries than the leader's takes no more, and never says so.
       if (fs::file_time_type::clock::now() - std::max(began, LastChange(dir_)) > still_time)
         return Error(Code::kDataLoss, "{} does not catch up", dir_.string());
+      if (SkipsEntries(hidden, member_, others_))
+        return Error(Code::kDataLoss, "{} skips what the others commit", dir_.string());
       return watch_own();
     }));
     return hidden.Retry(watch_own, [&] { return CompareKeys(hidden); });

@@ -112,6 +112,15 @@ Status LocalEtcd::FinishRefounding() const {
   return SyncDirectory(dir_);
 }
 
+Status LocalEtcd::AwaitOrStop(int member, const std::vector<int>& running) {
+  return ensemble_.AwaitWrite({member}, [&]() -> Status {
+    UPWELL_TRY(AllRunning(running));
+    if (!SkipsEntries(ensemble_, member, running)) return {};
+    UPWELL_TRY(Kill({daemons_[member]}));
+    return Error(Code::kUnavailable, "{} skips what the others commit", DataDir(member).string());
+  });
+}
+
 // Whatever was committed is in the longest log, unless two disks are old. A quorum of just two that
 // includes that log can elect no leader without it. Once they have committed a write they both
 // hold everything, and the third member can rejoin.
@@ -153,6 +162,9 @@ Status LocalEtcd::TryToRevive() {
     if (members.size() >= kQuorum && !all_alike) break;
     UPWELL_TRY(Start(member, /*founding=*/false));
     members.push_back(member);
+  }
+  for (const int member : members) {
+    if (daemons_[member].started()) UPWELL_TRY(AwaitOrStop(member, members));
   }
   for (const int member : kEveryone) {
     if (std::ranges::count(members, member) > 0) continue;

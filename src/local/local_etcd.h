@@ -33,6 +33,8 @@ class LocalEtcd {
   Status Start(int member, bool founding);
   Status AllRunning(const std::vector<int>& members) const;
   Status FinishRefounding() const;
+  // Waits until it takes a write. If it never will, stops it and fails with kUnavailable.
+  Status AwaitOrStop(int member, const std::vector<int>& running);
   Status TryToRevive();
 
   std::filesystem::path dir_;

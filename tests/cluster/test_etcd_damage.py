@@ -17,6 +17,8 @@ from test_up import ETCD, assert_holds, etcd_identities, write
 # Each ends with the byte that flips. The head is stored with its version, and a tag for its value.
 IN_A_BATCH = rb"marker-kelvin"
 IN_THE_HEAD = rb"(?s)upwell/v1/head.{6,12}\*\x14\d{20}"
+# How far the member has applied Raft's log. Raised, it makes the member skip all that follows.
+IN_THE_APPLIED_INDEX = rb"consistent_index\0{4}"
 
 A_PANIC = (
     """{"level":"panic","msg":"failed to create WAL","error":"no space left on device"}
@@ -78,6 +80,26 @@ def test_up_replaces_the_member_that_is_outvoted(cluster, damaged):
     await_flush(cluster)
     assert_marked(cluster.connect())
     assert_holds(cluster, "a")
+
+
+def test_up_replaces_a_member_that_skips_entries(cluster):
+    write(cluster, "a")
+    cluster.kill(*cluster.processes())
+    flip(cluster.dir / "etcd-1", IN_THE_APPLIED_INDEX)
+    cluster.up()
+    assert set_aside(cluster.dir) == ["etcd-1"]
+    cluster.kill("etcd-2")
+    await_flush(cluster)
+    assert_holds(cluster, "a")
+
+
+def test_a_restart_replaces_a_member_that_skips_entries(site):  # noqa: F811
+    site.stop("etcd", 2)
+    flip(site.root / "etcd-2", IN_THE_APPLIED_INDEX)
+    site.start("etcd", 2)
+    site.await_etcd(2)
+    assert set_aside(site.root) == ["etcd-2"]
+    assert site.run("reader", "status", "--wait=2min").returncode == 0
 
 
 def test_up_mends_a_damaged_snapshot(make_cluster):

@@ -126,6 +126,8 @@ class EtcdLogStore final : public LogStore {
       UPWELL_CO_TRY(co_await AgreeOnHead());
       if (head.distance != known_.distance || head.number < std::min(before.number, known_.number))
         co_return Error(Code::kUnavailable, "etcd: the member that answered was outvoted");
+      // A member that has missed another node's batch takes this one in its place.
+      if (response.conditions_held()) co_return co_await MajorityHas(number, batch);
     }
     // The try that answered may have lost to another try of this very call.
     co_return response.conditions_held() ||
@@ -254,7 +256,7 @@ class EtcdLogStore final : public LogStore {
   // Whether one member's word will do, for a request that began when `before` was known.
   bool Accept(const Head& head, const Head& before) {
     if (in_doubt_ || !head.distance || head.distance != known_.distance ||
-        head.number < before.number)
+        head.number < before.number || head.number <= unproven_through_)
       return false;
     known_.number = std::max(known_.number, head.number);
     return true;
@@ -263,10 +265,18 @@ class EtcdLogStore final : public LogStore {
   Task<Result<std::uint64_t>> AgreeOnHead() {
     const EtcdClient::Question question = HeadQuestion();
     UPWELL_CO_LET(answers, co_await client_.Agree(question));
+    const bool had_no_head = in_doubt_ || !known_.distance;
     known_ = HeadIn(*std::ranges::max_element(
         answers, {}, [](const auto& answer) { return HeadIn(answer).number; }));
+    if (had_no_head) unproven_through_ = known_.number;
     in_doubt_ = false;
     co_return known_.number;
+  }
+
+  Task<Result<bool>> MajorityHas(std::uint64_t number, const std::string& batch) {
+    const auto stored = co_await Read(number);
+    if (stored.ok() && !stored->empty()) co_return stored->front() == batch;
+    co_return Error(Code::kUnavailable, "etcd: a majority has not confirmed batch {}", number);
   }
 
   // Those that follow each other from `first`, up to `last`.
@@ -340,6 +350,9 @@ class EtcdLogStore final : public LogStore {
   const std::string snapshot_ = root_ + "snapshot";
   Head known_;  // As a majority gave it, with any later number that fitted.
   bool in_doubt_ = false;
+  // A member that started on a damaged database may have missed the next append, and so take no
+  // more. Its head still fits, so a member's word counts only for a later one.
+  std::uint64_t unproven_through_ = 0;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "unit/host/etcd_cluster.h"
 
@@ -30,6 +31,9 @@ class DamagedEtcd : public testing::Test {
   }
 
   std::unique_ptr<LogStore> Open() { return Must(OpenEtcdLogStore(*loop, cluster.options())); }
+  std::unique_ptr<LogStore> Only(int member) {
+    return Must(OpenEtcdLogStore(*loop, {.endpoints = {cluster.options().endpoints[member]}}));
+  }
 
   std::string DatabaseOf(int member) const {
     std::ostringstream bytes;
@@ -38,8 +42,7 @@ class DamagedEtcd : public testing::Test {
   }
 
   bool HasTheWholeLog(int member) {
-    const auto own =
-        Must(OpenEtcdLogStore(*loop, {.endpoints = {cluster.options().endpoints[member]}}));
+    const auto own = Only(member);
     const auto batches = Must(Persist(*loop, [&] { return own->Read(3); }));
     return batches == kKeptBatches && Persist(*loop, [&] { return own->ReadSnapshot(); }).ok();
   }
@@ -101,6 +104,49 @@ TEST_F(DamagedEtcd, AnAppendThatOnlyTheDamagedMemberTakesIsNotAcknowledged) {
   EXPECT_FALSE(Must(Persist(*loop, [&] { return late->Append(5, "late"); })));
   ExpectTheWholeLog(*late);
   EXPECT_THAT(loop->Run(log->FindDamagedMembers()), ElementsAre(cluster.options().endpoints[0]));
+}
+
+// Its database says that it has applied more of Raft's log than it has, so it misses an append.
+// Its head stays well formed, and fits all that a node knows which started before that append.
+class SkippingEtcd : public DamagedEtcd {
+ protected:
+  SkippingEtcd() {
+    const auto own = Only(0);
+    Must(Persist(*loop, [&] { return own->Barrier(); }));
+    while (DatabaseOf(0).find("last batch") == std::string::npos) std::this_thread::yield();
+    // A client asks first whichever member has last completed an answer.
+    EXPECT_EQ(Must(Persist(*loop, [&] { return early->Barrier(); })), 5);
+    for (const int member : {1, 2}) {
+      cluster.Kill(member);
+      Must(Persist(*loop, [&] { return early->Trim({2, kSnapshot}); }));
+      cluster.Start(member);
+      const auto back = Only(member);
+      Must(Persist(*loop, [&] { return back->Barrier(); }));
+    }
+    cluster.Kill(0);
+    const std::string bytes = DatabaseOf(0);
+    const std::string key = "consistent_index";
+    std::fstream file(cluster.DatabasePath(0), std::ios::in | std::ios::out);
+    for (std::size_t at = 0; (at = bytes.find(key, at)) != std::string::npos; ++at) {
+      const std::size_t byte = at + key.size() + 6;  // Of eight, and the last is the lowest.
+      file.seekp(static_cast<std::streamoff>(byte)).put(static_cast<char>(bytes[byte] ^ 1));
+    }
+    file.close();
+    Must(Persist(*loop, [&] { return log->Append(6, "sixth"); }));
+    for (int entry = 0; entry < 256; ++entry) Must(Persist(*loop, [&] { return log->Barrier(); }));
+    cluster.Start(0);
+    EXPECT_EQ(Must(Persist(*loop, [&] { return own->Barrier(); })), 5);
+  }
+
+  const std::unique_ptr<LogStore> early = Open();
+};
+
+TEST_F(SkippingEtcd, GivesNoStaleBarrier) {
+  EXPECT_EQ(Must(Persist(*loop, [&] { return early->Barrier(); })), 6);
+}
+
+TEST_F(SkippingEtcd, AcknowledgesNoAppendThatTheOthersRefuse) {
+  EXPECT_FALSE(Must(Persist(*loop, [&] { return early->Append(6, "late"); })));
 }
 
 TEST_F(DamagedEtcd, TheChecksumFindsTheOneSoundSnapshot) {
