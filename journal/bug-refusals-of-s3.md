@@ -11,6 +11,9 @@
 The first mistake was made in three more places. `AccessDenied` on an attached file was listed as a loss. A success that held less than the range passed for an object that was cut. And in a directory
 every error of a read counted as damage, even lost rights or an expired ticket. Now only errors of the medium do.
 
+A second tester found two more. A web server's page with an `ETag`, or its page for a 416, passed for a damaged object, so an answer in HTML now counts only as a 206.
+And an attached local file that the nodes had no right to open gave `DataLoss`. It is now `Unavailable`.
+
 A longer list of passing errors would have fixed the tester's case alone, so the list only decides what is tried again at once.
 
 `x-amz-checksum-sha256` would cost nothing, since the body's SHA-256 is signed already. But an upload in parts must then announce it and list it again at its end, and

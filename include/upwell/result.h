@@ -47,6 +47,7 @@ enum class Cause : std::uint8_t {
   kSourceRefuses = 3,  // An attached file's store failed, whatever the file holds.
   kOtherCells = 4,     // An attached file has other cells than the node's first read found.
   kTicketUsed = 5,
+  kNoAccess = 6,  // The system denies the node a file, which may well be whole.
 };
 
 class [[nodiscard]] Status {

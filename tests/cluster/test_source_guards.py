@@ -1,12 +1,14 @@
 """What keeps an attached source whole, and its changes from passing unseen."""
 
 import os
+import subprocess
 
 import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from harness import BINARY
 
 import upwell
 
@@ -148,3 +150,24 @@ def test_an_export_from_an_archive_replaces_its_target(cluster, tmp_path):
     (target := tmp_path / "out.nc").touch()
     upwell.export_files(upwell.open_archive(cluster.dir / "archive")["v"], target, replace=True)
     assert xr.load_dataset(target).v.values.tolist() == [7, 7]
+
+
+def test_a_file_that_the_nodes_may_not_open_is_not_lost(make_cluster, folder):
+    cluster = make_cluster(sources=folder)
+    if os.getuid() == 0:  # Root may open anything.
+        cluster.down()
+        plain = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+        subprocess.run([*plain, BINARY, "up", "--dir", cluster.dir], check=True)
+    (folder / "in").mkdir()
+    steps(0, 3).to_netcdf(folder / "in/a.nc")
+    db = cluster.connect()
+    array = attach(db, folder / "in/a.nc", "d")["v"]
+    db.evict("disk")
+    (folder / "in").chmod(0)
+    try:
+        with pytest.raises(upwell.Unavailable, match=r"in/a\.nc.*Permission denied"):
+            cluster.connect(timeout=3)["d/v"][:]
+        assert "Nothing is lost" in cluster.run("lost").stdout
+    finally:
+        (folder / "in").chmod(0o755)
+    np.testing.assert_array_equal(array[:], steps(0, 3)["v"])

@@ -51,6 +51,7 @@ int TakeHeaders(aws_s3_meta_request*, const aws_http_headers* headers, int, void
   take("ETag", response.etag);
   take("Last-Modified", response.last_modified);
   take("Content-Range", response.content_range);
+  take("Content-Type", response.content_type);
   take("Date", response.date);
   take("x-amz-expiration", response.expiration);
   take("x-amz-bucket-region", response.bucket_region);

@@ -30,9 +30,10 @@ struct AwsRequest {
 
 struct AwsResponse {
   long status = 0;
-  std::string etag;  // These six are headers.
+  std::string etag;  // These seven are headers.
   std::string last_modified;
   std::string content_range;
+  std::string content_type;
   std::string date;
   std::string expiration;  // When a rule of the bucket will delete the object.
   std::string bucket_region;

@@ -38,8 +38,9 @@ struct Found {
 };
 
 Status Failure(std::string_view action, const std::string& path) {
-  const bool lasting = errno == EACCES || errno == EPERM;
-  return SystemError(lasting ? Code::kPermissionDenied : Code::kIoError, action, path);
+  const bool is_denied = errno == EACCES || errno == EPERM;
+  const Status failure = SystemError(Code::kIoError, action, path);
+  return is_denied ? Status(Code::kPermissionDenied, failure.message(), Cause::kNoAccess) : failure;
 }
 
 // The kernel says where the open file lies, so no link that changes meanwhile can mislead it.

@@ -33,8 +33,10 @@ pugi::xml_document Xml(const Bytes& text) {
 }
 
 // Anything else would be taken for an object that is damaged or cut: a gateway's own page, which
-// comes with a plain 200, or a part that ends before both the range and the object do.
+// comes with a 200 or a 416, or a part that ends before both the range and the object do.
 bool HasTheObject(const S3Request& request, const AwsResponse& response) {
+  if (response.status != kHttpPartial && response.content_type.starts_with("text/html"))
+    return false;
   if (response.status == kHttpOk) return !response.etag.empty();
   if (response.status == kHttpRangePastEnd) return true;
   const std::int64_t size = std::ssize(response.body);

@@ -20,8 +20,9 @@ Task<Result<T>> AskSource(std::string path, Task<Result<T>> call) {
   auto answer = co_await Within(Now() + kSourceTimeout, std::move(call));
   if (!answer) co_return Error(Code::kUnavailable, "the attached file {} does not answer", path);
   if (answer->code() != Code::kPermissionDenied) co_return *std::move(answer);
-  co_return Status(Code::kDataLoss, "the source refuses: " + answer->status().message(),
-                   Cause::kSourceRefuses);
+  const bool may_be_whole = answer->status().cause() == Cause::kNoAccess;
+  co_return Status(may_be_whole ? Code::kUnavailable : Code::kDataLoss,
+                   "the source refuses: " + answer->status().message(), Cause::kSourceRefuses);
 }
 
 }  // namespace

@@ -38,8 +38,8 @@ struct PinnedPart {
   bool any_stamp = false;          // The caller will check the cells instead.
 };
 
-// As `SourceStore`, but a path that may not be read fails with kDataLoss too, so that it cannot
-// pass for a lack of the reader's own rights.
+// As `SourceStore`, but no refusal passes for a lack of the reader's own rights. It is kUnavailable
+// if the system denies the node the file, and otherwise kDataLoss.
 class SourceFiles {
  public:
   // Called after each read.

@@ -294,7 +294,9 @@ Task<Status> SourceReader::Survey(AttachedArray array, std::vector<ChunkKey> chu
       std::uint64_t checksum = 0;
       const Status read = (co_await ReadChecked(array, cut, checksum)).status();
       memory = {};
-      if (!rate_bytes_per_s || read.code() != Code::kDataLoss) UPWELL_CO_TRY(read);
+      const bool is_of_one_file =
+          read.code() == Code::kDataLoss || read.status().cause() == Cause::kSourceRefuses;
+      if (!rate_bytes_per_s || !is_of_one_file) UPWELL_CO_TRY(read);
       if (is_needed && read.ok()) stored[name] = checksum;
       // The last files of a store that still grows cannot wait.
       const bool is_urgent = cut.part->zarr().live() && cut.part->start() + cut.box[axis].stop >
