@@ -29,6 +29,7 @@ A restore does not round, and leaves out the `keep_bits` of times and bounds tha
 | Never round times, without a refusal | It drops a setting in silence. |
 
 **Cost.** A `valid_range` cannot be added to a rounded array that has been written, even where it would do no harm. A client of
-0.4.0 lists nothing and spares no limits, so the second rule does not cover its writes. Speed was not measured.
+0.4.0 lists nothing and spares no limits, so the second rule does not cover its writes. Its ticket is refused if the same commit adds a marker.
+It passes if an earlier commit did, since the log does not keep when an attribute was set. Speed was not measured.
 
 **Tests.** `tests/python/test_rounding.py` and `tests/unit/log/rounding_rules_test.cpp`.

@@ -80,10 +80,10 @@ Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const C
   if (!change.prepared_ids().empty()) {
     UPWELL_LET(prepared, UnpackPrepared(change));
     for (const pb::Change& entry : prepared.entries()) {
-      UPWELL_TRY(Add(state, catalog, rights, entry));
+      UPWELL_TRY(Add(state, catalog, rights, entry, /*is_ticket=*/true));
     }
   }
-  UPWELL_TRY(Add(state, catalog, rights, change));
+  UPWELL_TRY(Add(state, catalog, rights, change, /*is_ticket=*/false));
   SortDistinct(write_.shards);
   return &write_;
 }
@@ -118,7 +118,7 @@ Status WriteChecker::AddClearing(const Catalog& catalog, const pb::Change& chang
 }
 
 Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Rights& rights,
-                         const pb::Change& staged) {
+                         const pb::Change& staged, bool is_ticket) {
   staged_shards_.clear();
   const std::int64_t earlier_chunks = chunks_;
   const std::int64_t most_chunks =
@@ -131,6 +131,9 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
     UPWELL_LET(box, DecodeBox(part.box()));
     UPWELL_TRY(array->Admits(box));
     UPWELL_TRY(rounded_.Check(state.level, *array, part));
+    if (is_ticket &&
+        (number == 0 || staged.parts(static_cast<int>(number) - 1).array() != part.array()))
+      UPWELL_TRY(RoundedWriteChecker::CheckTicket(state, *array, part));
     if (array->original != ArrayId{})
       UPWELL_TRY(CheckClaimed(catalog, *array, box, staged.claim_key()));
     const Cuts cuts(*array->layout, box);

@@ -49,7 +49,7 @@ class WriteChecker {
   Status AddClearing(const Catalog& catalog, const pb::Change& change);
   // Adds the parts that were staged under one id.
   Status Add(const LogState& state, const Catalog& catalog, const Rights& rights,
-             const pb::Change& staged);
+             const pb::Change& staged, bool is_ticket);
 
   std::shared_ptr<const Geometry> GeometryOf(const ArrayEntry& array);
 

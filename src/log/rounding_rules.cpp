@@ -1,5 +1,7 @@
 #include "log/rounding_rules.h"
 
+#include <algorithm>
+
 #include "base/status.h"
 #include "grid/attribute_text.h"
 #include "log/catalog_rules.h"
@@ -80,6 +82,13 @@ std::set<ArrayId> RoundedArraysAmong(const Catalog& before, const Catalog& after
   return rounded;
 }
 
+Status RoundedTooEarly(const ArrayEntry& array) {
+  return Error(Code::kInvalidArgument,
+               "these cells of '{}' were rounded without its new marker or limit of valid values, "
+               "so nothing was committed; commit that attribute first, and then write them again",
+               array.spec.name);
+}
+
 }  // namespace
 
 bool MustStayExact(const Catalog& catalog, const ArrayEntry& array) {
@@ -124,10 +133,17 @@ Status RoundedWriteChecker::Check(Level level, const ArrayEntry& array, const pb
   const SparedCells spared{{part.spared_markers().begin(), part.spared_markers().end()},
                            {part.spared_limits().begin(), part.spared_limits().end()}};
   if (spared.Includes(needed->second)) return {};
-  return Error(Code::kInvalidArgument,
-               "these cells of '{}' were rounded without its new marker or limit of valid values, "
-               "so nothing was committed; commit that attribute first, and then write them again",
-               array.spec.name);
+  return RoundedTooEarly(array);
+}
+
+Status RoundedWriteChecker::CheckTicket(const LogState& state, const ArrayEntry& array,
+                                        const pb::Part& part) {
+  if (state.level < Level::kRelease05 || !array.spec.keep_bits || !part.spared_markers().empty())
+    return {};
+  const auto old = state.catalog->Find(array.id());
+  if (!old || old->attributes.digest() == array.attributes.digest()) return {};
+  const bool gains = !std::ranges::includes(SparedIn(*old).markers, SparedIn(array).markers);
+  return gains ? RoundedTooEarly(array) : Status();
 }
 
 }  // namespace upwell

@@ -25,6 +25,9 @@ void NoteRounding(const Rounding& rounding, pb::Part& part);
 class RoundedWriteChecker {
  public:
   Status Check(Level level, const ArrayEntry& array, const pb::Part& part);
+  // For a ticket's first part of an array. A client of 0.4.0 notes nothing, but it cannot have
+  // spared a marker that the array gains in this very commit. `state` is from before that.
+  static Status CheckTicket(const LogState& state, const ArrayEntry& array, const pb::Part& part);
 
  private:
   std::map<ArrayId, SparedCells> needed_;  // Thousands of parts may write one array.

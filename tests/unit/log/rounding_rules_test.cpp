@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "log/prepared.h"
 #include "unit/log/test_log.h"
 
 namespace upwell {
@@ -42,6 +43,28 @@ class RoundingRules : public ::testing::TestWithParam<Level>, public TestLog {
     return Append(record);
   }
 
+  // Commits a ticket of two parts, and sets the attribute with it.
+  Status CommitTicket(const Rounding& rounding, const std::string& key, const std::string& value) {
+    pb::Record record = NewChange();
+    auto* edit = record.mutable_change()->add_edits()->mutable_set_attributes();
+    edit->set_array(Raw(rounded));
+    Encode(Attributes{{key, value}}, edit->mutable_set());
+    pb::Change& ticket = *record.mutable_change()->add_prepared();
+    ticket = NewChange().change();
+    for (const std::int64_t step : {0, 1}) {
+      pb::Part* part = ticket.add_parts();
+      part->set_array(Raw(rounded));
+      Encode(Box{{step, step + 1}}, part->mutable_box());
+    }
+    NoteRounding(rounding, *ticket.mutable_parts(0));
+    for (const MemberId member : {first, second}) {
+      ticket.add_ack_shards(0);
+      ticket.add_ack_members(Raw(member));
+    }
+    PackPrepared(*record.mutable_change());
+    return Append(record);
+  }
+
   static Code Verdict() {
     return GetParam() < Level::kRelease05 ? Code::kOk : Code::kInvalidArgument;
   }
@@ -66,6 +89,17 @@ TEST_P(RoundingRules, AWriteMustHaveSparedTheMarkers) {
   EXPECT_TRUE(Write(Rounding()).ok());
   spec.attributes = {{"missing_value", "[-999, 1e20]"}};
   EXPECT_TRUE(Write(Rounding(spec)).ok());
+}
+
+// A client of 0.4.0 does not say what it has spared.
+TEST_P(RoundingRules, AnOldTicketMayNotCommitWithANewMarker) {
+  EXPECT_EQ(CommitTicket(Rounding(), "missing_value", "1e20").code(), Verdict());
+  EXPECT_EQ(CommitTicket(Rounding(), "long_name", R"("sea")").message(), "");
+}
+
+TEST_P(RoundingRules, ATicketThatSparedAMarkerMayCommitWithIt) {
+  spec.attributes = {{"missing_value", "1e20"}};
+  EXPECT_EQ(CommitTicket(Rounding(spec), "missing_value", "1e20").message(), "");
 }
 
 TEST_P(RoundingRules, TimesAndBoundsStayExact) {
