@@ -24,7 +24,7 @@ Without a launcher, a chosen key now joins only the ranks of one process, whose 
 | **The library: 12 random letters, and 4 that check them** | Chosen. A chosen key passes for one only if it has 16 letters, and then once in 15 million times. |
 
 A rank cannot know whether the others will turn up in its own process. So it is refused only when its `timeout` ends, with a message that names the call. torchrun's default
-name for a run is "none", which no longer counts as a name. Two programs inside one batch job, and two jobs that are handed one issued key, are still told apart only once a rank comes twice.
+name for a run is "none", which no longer counts as a name. The elements of an LSF job array share one id, so their index is part of the name. Two programs inside one batch job, and two jobs that are handed one issued key, are still told apart only once a rank comes twice.
 
 **Tests.** `test_a_key_that_is_used_again_never_mixes_two_runs` and `test_a_failure_that_nobody_waited_for_fails_the_program` in
 `tests/python/test_collective.py`, which also has `test_a_chosen_key_joins_no_two_processes`. That replaces a test whose two jobs were one process, and so are now rightly one job.

@@ -135,6 +135,7 @@ LAUNCHES = [
     {"SLURM_JOB_ID": "7", "SLURM_STEP_ID": "{}"},
     {"SLURM_JOB_ID": "7", "PMIX_NAMESPACE": "prterun-{}@1"},
     {"PBS_JOBID": "{}.server"},
+    {"LSB_JOBID": "7", "LSB_JOBINDEX": "1{}"},
 ]
 
 

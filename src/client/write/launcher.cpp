@@ -30,7 +30,10 @@ std::string LaunchOfProcess() {
                                       "ALPS_APP_ID", "PMI_KVSNAME", "TORCHELASTIC_RUN_ID"});
   // mpiexec may start its remote ranks in a Slurm step, and its local ones outside it.
   const bool is_mpiexec = !FirstOf({"MPI_LOCALNRANKS", "OMPI_COMM_WORLD_SIZE"}).empty();
-  return job + (launch.empty() && !is_mpiexec ? Setting("SLURM_STEP_ID") : launch);
+  // The elements of an LSF job array share their id. Other jobs have the index 0, or none.
+  const std::string index = Setting("LSB_JOBINDEX");
+  const std::string element = index == "LSB_JOBINDEX=0 " ? "" : index;
+  return job + element + (launch.empty() && !is_mpiexec ? Setting("SLURM_STEP_ID") : launch);
 }
 
 }  // namespace upwell
