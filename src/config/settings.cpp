@@ -30,7 +30,10 @@ Status Keep(const Result<T>& value, Field& field) {
 Result<std::string> Text(const std::string& text) {
   if (text.empty() || std::ranges::any_of(text, absl::ascii_iscntrl))
     return Error(Code::kInvalidArgument, "{:?} is empty or holds a control character", text);
-  if (text.starts_with(' ') || text.ends_with(' '))
+  const auto is_at_an_end = [&](std::string_view space) {
+    return text.starts_with(space) || text.ends_with(space);
+  };
+  if (is_at_an_end(" ") || is_at_an_end("\u00a0"))  // Web pages have the one that does not break.
     return Error(Code::kInvalidArgument, "{:?} begins or ends with a space", text);
   return text;
 }

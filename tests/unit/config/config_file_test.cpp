@@ -75,6 +75,7 @@ TEST(ConfigFile, PartsPlacesAsPeopleTypeThem) {
 
 TEST(ConfigFile, RefusesASpaceThatWouldMakeAnotherName) {
   EXPECT_THAT(ErrorIn("rack = 'a '"), HasSubstr("rack: \"a \" begins or ends with a space"));
+  EXPECT_THAT(ErrorIn("sources = '/a,\u00a0/b'"), HasSubstr("begins or ends with a space"));
   Arguments flags = {{"archive", " /shared"}};
   EXPECT_THAT(AnchorPaths(flags, "/top").message(), HasSubstr("with a space"));
 }
