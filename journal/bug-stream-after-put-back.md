@@ -34,6 +34,15 @@ go through an unnamed snapshot, whose random name ends with its run.
 **Cost.** If a process's very first read goes through a layout, it may be made twice. A large one reads a single cell first instead. A plain read is no longer repeated
 just because some other node started. Neither was timed.
 
-**Left.** A handle knows a named snapshot by its name and version. If the new run takes a snapshot with both the same, an old handle takes it for its own.
-
 **Tests.** `ThroughALayout` and `ReadTest.MixesNoAnswersFromBeforeAndAfterAPutBack` in `tests/unit/client/read_test.cpp`, and `test_a_read_through_a_layout_mixes_no_two_runs`.
+
+## Named snapshots
+
+A handle knew a named snapshot by its name and version. When the new run took one with both the same, an old handle read its cells, and could release it.
+
+Every snapshot now gets a random key, as unnamed ones had, and its digest is the snapshot's id. Reads, listings and pickled handles compare that, and a release looks it up first.
+A new field in the log would have done too, but only from level 5 on. The key is stored at every level. Nodes tell only the digest, since the key allows a release.
+
+**Left.** Two snapshots that clients of 0.4.0 took have the same id, and nodes of 0.4.0 compare none.
+
+**Test.** `test_a_snapshot_of_an_undone_run_is_not_taken_for_a_new_one`.

@@ -89,6 +89,8 @@ struct SnapshotInfo {
   std::uint64_t version = 0;
   bool lasting = false;
   std::uint64_t release_key = 0;  // Lets a reader release it. Only its taker has one.
+  // Tells it from one of the same name and version, after the cluster has been put back to a copy.
+  std::uint64_t id = 0;  // Zero if it is not known, as in a list.
 };
 
 // How much of `Array::info`'s shape is to be as fresh as the cells that a read gives.

@@ -85,6 +85,7 @@ void BindInfo(nb::module_& module) {
   nb::class_<SnapshotInfo>(module, "SnapshotInfo")
       .def_ro("name", &SnapshotInfo::name)
       .def_ro("version", &SnapshotInfo::version)
+      .def_ro("id", &SnapshotInfo::id)
       .def_ro("lasting", &SnapshotInfo::lasting);
 
   nb::class_<ReaderStats>(module, "ReaderStats")

@@ -45,10 +45,15 @@ class _Identity(NamedTuple):
     name: str
     version: int
     lasting: bool
+    id: int = 0  # Zero if it is not known.
 
     @classmethod
     def of(cls, snapshot: _native.Snapshot) -> "_Identity":
-        return cls(snapshot.info.name, snapshot.info.version, snapshot.info.lasting)
+        info = snapshot.info
+        return cls(info.name, info.version, info.lasting, info.id)
+
+    def may_be(self, other: "_Identity") -> bool:
+        return self[:3] == other[:3] and (self.id == other.id or 0 in (self.id, other.id))
 
 
 # The unnamed snapshots that this process holds, for copies of their handles to share. No cache may
@@ -114,7 +119,7 @@ class Session:
         """That very snapshot. Its name may have passed to another."""
         with contextlib.suppress(NotFound):
             snapshot = self.client.open_snapshot(wanted.name)
-            if _Identity.of(snapshot) == wanted:
+            if _Identity.of(snapshot).may_be(wanted):
                 return snapshot
         if wanted.lasting:
             raise NotFound(f"the snapshot {wanted.name!r} of this handle was deleted")

@@ -1,6 +1,7 @@
 #include "log/encoding.h"
 
 #include "base/bytes.h"
+#include "base/crypto.h"
 #include "base/status.h"
 #include "grid/spec.h"
 
@@ -226,6 +227,10 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {
   EncodeWithoutAttributes(entry, out);
   Encode(entry.attributes.Unpack(), out->mutable_spec()->mutable_attributes());
+}
+
+std::uint64_t SnapshotIdOf(std::uint64_t release_key) {
+  return Checksum(Sha256(std::to_string(release_key))) | 1U;
 }
 
 void EncodeWithoutCopy(const std::string& name, const SnapshotEntry& snapshot, pb::Snapshot* out) {

@@ -23,6 +23,9 @@ ArraySpec Decode(const pb::Spec& spec);
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out);
 Result<ArrayEntry> Decode(const pb::ArrayEntry& entry);
 
+// Tells a snapshot from any that a cluster takes after it is put back to a copy. It does not give
+// the key away, and is never zero.
+std::uint64_t SnapshotIdOf(std::uint64_t release_key);
 void EncodeWithoutCopy(const std::string& name, const SnapshotEntry& snapshot, pb::Snapshot* out);
 
 // Of all that is stored of each. A catalog's digest is the sum of its entries'.

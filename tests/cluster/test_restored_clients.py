@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import pickle
 import shutil
 import signal
 import subprocess
@@ -285,3 +286,36 @@ def test_a_program_writes_on_after_all_disks_are_put_back(cluster, tmp_path, log
             old[:] = 4
     cluster.connect(timeout=8)["a"][:] = 3
     assert (other[:] == 3).all()
+
+
+def test_a_snapshot_of_an_undone_run_is_not_taken_for_a_new_one(cluster, tmp_path):
+    db = cluster.connect(timeout=23)
+    array = db.create_array("a", (4,), "int32")
+    copy = take_copy(cluster, tmp_path / "copy")
+    for _ in range(300):
+        array[:] = 1
+    taken = {f"s{number}": array.snapshot(f"s{number}") for number in range(40)}
+    pickled = {name: pickle.dumps(handle) for name, handle in taken.items()}
+    names = {handle._session.snapshot.info.version: name for name, handle in taken.items()}
+
+    put_back(cluster, copy)
+    array = cluster.connect(timeout=24)["a"]
+    array[:] = 2
+    version, twins = 0, []
+    while version < max(names):
+        name = names.get(version + 1, f"other{version}")
+        version = array.snapshot(name)._session.snapshot.info.version
+        twins += [name] * (names.get(version) == name)
+    name = twins[0]
+
+    old = taken[name]
+    for use in (
+        lambda: old[:],
+        lambda: old.reduce("sum"),
+        lambda: old._session.list("a"),
+        lambda: pickle.loads(pickled[name])[:],
+        old._session.snapshot.release,
+    ):
+        with pytest.raises(upwell.NotFound):
+            use()
+    assert cluster.connect(timeout=24).at(name)["a"][:].tolist() == [2] * 4

@@ -6,6 +6,7 @@
 #include "grid/reference.h"
 #include "grid/spec.h"
 #include "log/edit_rights.h"
+#include "log/encoding.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -21,7 +22,7 @@ Task<Result<std::vector<SnapshotInfo>>> DescribeSnapshots(Client& client, std::s
   UPWELL_CO_LET(found, co_await Describe(client, std::move(request)));
   std::vector<SnapshotInfo> snapshots;
   for (const auto& [name, snapshot] : found.catalog.snapshots) {
-    snapshots.push_back({name, Raw(snapshot->version), snapshot->lasting});
+    snapshots.push_back({name, Raw(snapshot->version), snapshot->lasting, 0, found.snapshot_id});
   }
   co_return snapshots;
 }
@@ -34,7 +35,8 @@ Task<Result<SnapshotInfo>> TakeSnapshot(Client& client, ArrayId array, std::stri
   if (!lasting) name = fmt::format("{}{:016x}", kTemporaryPrefix, client.runtime().Random());
   UPWELL_CO_TRY(CheckName(name));
   if (!group.empty()) UPWELL_CO_TRY(CheckNameOrReference(group));
-  const std::uint64_t key = lasting ? 0 : client.runtime().Random() | 1U;
+  // A lasting one needs its key only for its id, so nobody keeps that.
+  const std::uint64_t key = client.runtime().Random() | 1U;
   pb::Edit edit;
   pb::Edit::TakeSnapshot& take = *edit.mutable_take_snapshot();
   take.set_name(name);
@@ -48,10 +50,16 @@ Task<Result<SnapshotInfo>> TakeSnapshot(Client& client, ArrayId array, std::stri
   if (!lasting && version.code() == Code::kOutcomeUnknown)
     co_return Error(Code::kUnavailable, "could not take a snapshot in time; see `upwell status`");
   UPWELL_CO_TRY(version);
-  co_return SnapshotInfo{std::move(name), Raw(*version), lasting, key};
+  co_return SnapshotInfo{std::move(name), Raw(*version), lasting, lasting ? 0 : key,
+                         SnapshotIdOf(key)};
 }
 
 Task<Status> ReleaseSnapshot(Client& client, SnapshotInfo snapshot, bool* in_doubt) {
+  if (snapshot.lasting && snapshot.id != 0) {  // The log compares only the version.
+    const Result<SnapshotInfo> found = co_await FindSnapshot(client, snapshot.name);
+    if (found.code() != Code::kNotFound) UPWELL_CO_TRY(found);
+    if (found.ok() && IsAnother(snapshot, found->version, found->id)) co_return Released(snapshot);
+  }
   pb::Edit edit;
   pb::Edit::ReleaseSnapshot& release = *edit.mutable_release_snapshot();
   release.set_name(snapshot.name);

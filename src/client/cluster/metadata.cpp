@@ -57,13 +57,18 @@ Task<Result<Description>> DescribeIn(Client& client, pb::DescribeRequest request
   if (!request.name().empty()) UPWELL_CO_TRY(CheckName(request.name()));
   if (snapshot) request.set_snapshot(snapshot->name);
   auto description = co_await Describe(client, std::move(request));
-  if (description.ok() && snapshot && Raw(description->as_of) != snapshot->version) {
+  if (description.ok() && snapshot &&
+      IsAnother(*snapshot, Raw(description->as_of), description->snapshot_id)) {
     co_return Released(*snapshot);
   }
   co_return description;
 }
 
 }  // namespace
+
+bool IsAnother(const SnapshotInfo& snapshot, std::uint64_t version, std::uint64_t id) {
+  return version != snapshot.version || (id != 0 && snapshot.id != 0 && id != snapshot.id);
+}
 
 Status Released(const SnapshotInfo& snapshot) {
   if (!snapshot.lasting) {
@@ -92,9 +97,12 @@ Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) 
                                       .published_changed_at = marks.published_changed_at(),
                                       .withdrawn_at = marks.withdrawn_at()};
   }
-  co_return Description{std::move(catalog), Version{response.position()},
+  co_return Description{std::move(catalog),
+                        Version{response.position()},
                         response.name().empty() ? request.name() : response.name(),
-                        response.catalog().reused_at(), std::move(writes)};
+                        response.catalog().reused_at(),
+                        std::move(writes),
+                        response.snapshot_id()};
 }
 
 Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,

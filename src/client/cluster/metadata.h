@@ -16,6 +16,8 @@ namespace upwell {
 
 // kNotFound, for a snapshot whose name now means nothing, or another version.
 Status Released(const SnapshotInfo& snapshot);
+// Whether a snapshot of the same name, with that version and id, is known to be another.
+bool IsAnother(const SnapshotInfo& snapshot, std::uint64_t version, std::uint64_t id);
 
 struct Description {
   Catalog catalog;
@@ -23,6 +25,7 @@ struct Description {
   std::string name = {};        // What was asked for, as it is called at that version.
   std::uint64_t reused_at = 0;  // As in `Listing`.
   std::map<ArrayId, WriteInfo> writes = {};
+  std::uint64_t snapshot_id = 0;  // As in `DescribeResponse`.
 };
 Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request);
 

@@ -487,7 +487,10 @@ pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const Rea
   share.parcel.ForEachBox([&](std::uint32_t box, std::span<const PieceRef> pieces) {
     Encode(buffer.boxes[box], pieces, request.add_selections());
   });
-  if (reader.snapshot()) request.set_snapshot(reader.snapshot()->name);
+  if (reader.snapshot()) {
+    request.set_snapshot(reader.snapshot()->name);
+    request.set_snapshot_id(reader.snapshot()->id);
+  }
   request.set_at(reader.snapshot() ? reader.snapshot()->version : 0);
   request.set_has_cells(share.history.held);
   request.set_known_lo(Raw(share.history.lo));

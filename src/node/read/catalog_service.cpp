@@ -118,6 +118,7 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
       job.snapshot_reused_at =
           job.catalog->ended_names.LastEnded(EndedNames::Of::kSnapshot, request.snapshot());
     answer.message.set_position(Raw(job.snapshot->version));
+    answer.message.set_snapshot_id(SnapshotIdOf(job.snapshot->release_key));
   }
   if (request.reference_id() != 0) {
     const std::size_t cut =
@@ -138,8 +139,10 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
     if (!array) co_return NoSuchArray(id);
     Encode(*array, listing.add_arrays());
   } else if (const std::string& called = request.only_snapshot(); !called.empty()) {
-    if (const auto* found = job.catalog->snapshots.Get(called))
+    if (const auto* found = job.catalog->snapshots.Get(called)) {
       EncodeWithoutCopy(called, {(*found)->version, (*found)->lasting}, listing.add_snapshots());
+      answer.message.set_snapshot_id(SnapshotIdOf((*found)->release_key));
+    }
   } else {
     if (request.has_levels()) job.levels = std::min<std::uint32_t>(request.levels(), kMaxNameBytes);
     job.of_snapshots = request.list_snapshots();

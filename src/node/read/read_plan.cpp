@@ -57,7 +57,9 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
   if (!request.snapshot().empty()) {
     const auto snapshot = catalog->snapshots.find(request.snapshot());
     if (snapshot == catalog->snapshots.end() ||
-        (request.at() != 0 && snapshot->second->version != plan.moment.at)) {
+        (request.at() != 0 && snapshot->second->version != plan.moment.at) ||
+        (request.snapshot_id() != 0 &&
+         request.snapshot_id() != SnapshotIdOf(snapshot->second->release_key))) {
       return Error(Code::kNotFound, "snapshot '{}' has been released", request.snapshot());
     }
     pinned = snapshot->second.get();
