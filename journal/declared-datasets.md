@@ -25,7 +25,7 @@ Users say what they mean, and the log decides from the catalog alone. [Forecast 
 | Is "finished" stored? | Yes, by the log, which judges a cycle only when an array of it crosses the declared number of steps, or its parts change. | Clients would have needed the rule a second time, on listings. Expiry would have walked every kept cycle. |
 | How does a cycle know its members? | The log copies the rule's patterns to the cycle. | Reading the parent fails for a user who may read one cycle, and in a snapshot of one. |
 | Which matcher? | Our own, of 60 lines, fuzzed and compared with `fnmatch` | `fnmatch` depends on the locale and on the C library, and a verdict of the log must be the same on every node for ever. |
-| Is a cycle that is filled in late spared? | No. If it is older than the N newest finished ones, the commit that finishes it deletes it. | 0.4.0 spared it until the next cycle, which is an exception that buys a few hours. |
+| Is a cycle that is filled in late spared? | No. If it is older than the N newest finished ones, the commit that finishes it deletes it. One that would be deleted by the commit that names it is refused. | 0.4.0 spared it until the next cycle, which buys a few hours. At first I deleted it in every case, so an import succeeded and then found nothing, and a slip in a rename would have destroyed a cycle. |
 | What does `order=` declare? | The steps, but only while the group has no `time` | A mask with `order="lat"` that was made first would have turned `retain(3)` into freeing its rows. |
 
 One guess remains, and it only refuses: a lone array that is ordered by something like `member` frees nothing unless the dimension is named.

@@ -97,7 +97,7 @@ class GroupSteps {
                             Transaction& transaction) const;
   // The arrays that decide whether a step is published.
   std::vector<const ArrayInfo*> Deciding() const;
-  // Whether it is late, in a run that has a variable which is not.
+  // Whether it is late, in a run or member that has a variable which is not.
   bool Follows(const ArrayInfo& array) const;
   const std::string& RunOf(const ArrayInfo& array) const;
   Status CheckOrdersAll() const;
@@ -109,7 +109,7 @@ class GroupSteps {
   std::vector<ArrayInfo> others_;   // They have `dim_`, and are ordered by another.
   std::set<std::uint64_t> labels_;
   std::map<std::string, std::string> runs_;  // By group: the one that holds its dimension.
-  std::set<std::string> led_runs_;           // Those with a variable that is not late.
+  std::set<std::string> led_groups_;         // Those whose late arrays follow another.
   Declarations declared_;
   std::string inferred_members_;  // A covered group whose members nobody has confirmed, if any.
   bool lacks_members_ = false;

@@ -114,6 +114,7 @@ GroupSteps GroupSteps::Along(const Listing& listing, const std::string& dim) {
   Cover cover(tree);
   steps.labels_ = LabelsOf(listing, dim);
   std::map<std::string, std::set<std::string>> coverers;
+  std::map<std::string, bool> leading;
   std::set<std::string> with_steps;  // The groups that cover a variable.
   for (const ArrayInfo& array : listing.arrays) {
     if (!Has(array, dim)) continue;
@@ -122,11 +123,13 @@ GroupSteps GroupSteps::Along(const Listing& listing, const std::string& dim) {
     if (is_new) own->second = cover.CoverersOf(parent, dim);
     if (!group.empty() && !own->second.contains(group)) continue;
     if (is_new) steps.runs_[parent] = tree.RunOf(parent, dim);
+    leading.try_emplace(parent);
     (array.spec.order == dim ? steps.ordered_ : steps.others_).push_back(array);
     if (array.spec.order != dim || steps.labels_.contains(array.id)) continue;
     with_steps.insert(own->second.begin(), own->second.end());
-    if (!array.late) steps.led_runs_.insert(steps.RunOf(array));
+    leading[parent] |= !array.late;
   }
+  steps.led_groups_ = cover.LedGroups(leading, dim);
   const auto has_steps = [&](const std::string& member) { return with_steps.contains(member); };
   for (const auto& [name, attributes] : listing.groups) {
     if (name != group && !has_steps(name)) continue;
@@ -161,7 +164,7 @@ std::vector<GroupSteps> GroupSteps::Runs() const {
       (run.*arrays).push_back(array);
       run.runs_[ParentOf(array.spec.name)] = holder;
       if (labels_.contains(array.id)) run.labels_.insert(array.id);
-      if (led_runs_.contains(holder)) run.led_runs_.insert(holder);
+      if (Follows(array)) run.led_groups_.insert(ParentOf(array.spec.name));
     }
   }
   std::vector<GroupSteps> runs;
@@ -198,7 +201,7 @@ std::vector<const ArrayInfo*> GroupSteps::Deciding() const {
 }
 
 bool GroupSteps::Follows(const ArrayInfo& array) const {
-  return array.late && led_runs_.contains(RunOf(array));
+  return array.late && led_groups_.contains(ParentOf(array.spec.name));
 }
 
 std::vector<Range> GroupSteps::withdrawn() const {

@@ -133,6 +133,32 @@ std::set<std::string> Cover::CoverersOf(const std::string& group, const std::str
   return coverers;
 }
 
+std::vector<std::string> Cover::PacesOf(const std::string& group, const std::string& dim) {
+  const std::string holder = tree_.RunOf(group, dim);
+  std::vector<std::string> paces;
+  for (std::string inner = group; inner != holder; inner = ParentOf(inner)) {
+    std::string above = ParentOf(inner);
+    while (!above.empty() && !PatternsOf(above).Fit(inner.substr(above.size() + 1)))
+      above = ParentOf(above);
+    if (!above.empty()) paces.push_back(inner);
+  }
+  paces.push_back(holder);
+  return paces;
+}
+
+std::set<std::string> Cover::LedGroups(const std::map<std::string, bool>& groups,
+                                       const std::string& dim) {
+  std::set<std::string> led_paces;
+  for (const auto& [group, leads] : groups) {
+    if (leads) std::ranges::move(PacesOf(group, dim), std::inserter(led_paces, led_paces.end()));
+  }
+  std::set<std::string> led;
+  for (const auto& [group, leads] : groups) {
+    if (leads || led_paces.contains(PacesOf(group, dim).front())) led.insert(group);
+  }
+  return led;
+}
+
 std::vector<std::string> Cover::Fitting(const std::string& group, const Patterns& patterns) const {
   if (patterns.empty()) return {};
   std::vector<std::string> members = tree_.GroupsBelow(group);

@@ -71,6 +71,14 @@ class Cover {
   // The groups whose calls along `dim` cover the arrays of `group`: itself, the holder of its run,
   // and any that has one of these as a member.
   std::set<std::string> CoverersOf(const std::string& group, const std::string& dim);
+  // The members that `group` is or lies in within its run, innermost first, and then the run's
+  // holder. Members go at their own pace, so a variable is late, and follows others, only within
+  // the first of these.
+  std::vector<std::string> PacesOf(const std::string& group, const std::string& dim);
+  // Takes groups with whether each has a variable that is not late. Gives those in which the late
+  // ones follow another, and so hold nothing up.
+  std::set<std::string> LedGroups(const std::map<std::string, bool>& groups,
+                                  const std::string& dim);
   std::vector<std::string> MembersOf(const std::string& group);
   // Those of them that the rule of the cycles above it names.
   std::vector<std::string> CycleMembersOf(const std::string& cycle);

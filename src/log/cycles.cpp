@@ -92,17 +92,18 @@ std::map<std::string, Variables> DecidingVariables(const Catalog& catalog, const
   std::vector<std::string> groups = tree.GroupsBelow(cycle);
   groups.push_back(cycle);
   std::map<std::string, Variables> variables;
-  std::set<std::string> led_runs;
+  std::map<std::string, bool> leading;
   for (const std::string& group : groups) {
     if (!cover.CoverersOf(group, dim).contains(cycle)) continue;
     variables[group] = VariablesIn(catalog, group, dim);
-    if (std::ranges::any_of(variables[group], [](const auto& one) { return !one->steps.late; }))
-      led_runs.insert(tree.RunOf(group, dim));
+    leading[group] =
+        std::ranges::any_of(variables[group], [](const auto& one) { return !one->steps.late; });
   }
+  const std::set<std::string> led = cover.LedGroups(leading, dim);
   std::map<std::string, Variables> deciding;
   for (auto& [group, own] : variables) {
     const std::string run = tree.RunOf(group, dim);
-    if (led_runs.contains(run)) std::erase_if(own, [](const auto& one) { return one->steps.late; });
+    if (led.contains(group)) std::erase_if(own, [](const auto& one) { return one->steps.late; });
     std::set<std::string> coverers = cover.CoverersOf(group, dim);
     coverers.erase(cycle);
     if (group == cycle || run == cycle) coverers.insert("");

@@ -156,8 +156,17 @@ Result<Expiry> DatasetEditor::Settle(std::set<ArrayId> moved) {
   Expiry expiry{.first_kept = FirstKeptSteps(draft_.now(), moved)};
   expiring.insert(declaring.begin(), declaring.end());
   for (const std::string& group : expiring) {
-    for (std::string& cycle : ExpiredCyclesOf(draft_.now(), group))
+    for (std::string& cycle : ExpiredCyclesOf(draft_.now(), group)) {
+      const ArrayId* array = draft_.now().names.Get(cycle);
+      if (array != nullptr ? draft_.IsNewcomer(*draft_.now().Find(*array))
+                           : !draft_.KeepsGroup(cycle)) {
+        return Error(Code::kInvalidArgument,
+                     "'{}' is older than the cycles that '{}' keeps, and would be deleted at once; "
+                     "give it a name elsewhere, or keep more cycles",
+                     cycle, group);
+      }
       expiry.cycles.insert(std::move(cycle));
+    }
   }
   return expiry;
 }

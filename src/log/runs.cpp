@@ -31,8 +31,10 @@ class Lateness {
     if (old && StaysInRun(old->spec, group)) return old->steps.late;
     for (const std::string& dim : spec.dims) {
       const std::string holder = now_.RunOf(group, dim);
-      if ((dim == spec.order || dim == cover_.StepsDimOf(holder)) && HasBegun(holder, dim))
+      if ((dim == spec.order || dim == cover_.StepsDimOf(holder)) &&
+          HasBegun(holder, cover_.PacesOf(group, dim).front(), dim)) {
         return true;
+      }
     }
     return false;
   }
@@ -51,16 +53,17 @@ class Lateness {
            IdOf(draft_.now(), now_.RunOf(group, old.order));
   }
 
-  // Whether a variable of that run had published or withdrawn a step before the change.
-  bool HasBegun(const std::string& holder, const std::string& dim) {
-    if (!draft_.KeepsGroup(holder)) return false;
-    const auto [begun, is_new] = begun_.try_emplace({holder, dim});
+  // Whether a variable of that run, in or below the group `pace`, had published or withdrawn a step
+  // before the change.
+  bool HasBegun(const std::string& holder, const std::string& pace, const std::string& dim) {
+    if (!draft_.KeepsGroup(holder) || !draft_.KeepsGroup(pace)) return false;
+    const auto [begun, is_new] = begun_.try_emplace({pace, dim});
     if (!is_new) return begun->second;
     const Catalog& before = draft_.before();
     return begun->second = std::ranges::any_of(
                CatalogTree(before).GroupsOfRun(holder, dim), [&](const std::string& group) {
                  const std::optional<std::int64_t> length = before.LengthIn(group, dim);
-                 return length && before.IsRunning(group, dim, *length) &&
+                 return length && IsWithin(group, pace) && before.IsRunning(group, dim, *length) &&
                         !OnlyLabelsRun(before, group, dim);
                });
   }
@@ -170,10 +173,12 @@ class RunSettler {
       lengths = fmt::format("a length of {}, not {}", draft_.now().LengthIn(group, dim).value_or(0),
                             draft_.now().LengthIn(holder, dim).value_or(0));
     }
-    return Error(Code::kInvalidArgument, "'{}' shares '{}' with '{}', but would give it {}; {}",
-                 rights_.MaySee(group) ? group : "an inner group", dim, holder, lengths,
-                 has_grown ? fmt::format("add the steps to '{}' and its groups at once", holder)
-                           : "if its steps are its own, give it its own coordinate first");
+    return Error(
+        Code::kInvalidArgument, "'{}' shares '{}' with '{}', but would give it {}; {}",
+        rights_.MaySee(group) ? group : "an inner group", dim, holder, lengths,
+        has_grown
+            ? fmt::format("add the steps to '{}' and its groups at once", holder)
+            : "if its steps are its own, give it its own coordinate first, or store it elsewhere");
   }
 
   CatalogDraft& draft_;

@@ -46,6 +46,13 @@ class WindowAssigner {
         return Give(newcomer, {old.retained_steps, old.window_group}, old.own_window);
       }
     }
+    // With its group it is new data, but an outer window must not take what its name was to keep.
+    if (replaced != nullptr && !newcomer.own_window && !draft_.KeepsGroup(group) &&
+        finder_.For(newcomer).steps > 0) {
+      const ArrayEntry& old = *draft_.before().Find(*replaced);
+      if (old.own_window && old.spec.order == newcomer.spec.order)
+        return Give(newcomer, {old.retained_steps, 0}, /*own=*/true);
+    }
     const std::string path = PathInWindow(draft_.now(), newcomer);
     const bool came_with_window =
         former && !path.empty() && path == PathInWindow(draft_.before(), *former);
@@ -102,20 +109,30 @@ class WindowAssigner {
   WindowFinder finder_{draft_.now()};
 };
 
-// A variable that was added to a running forecast does not hold its window back, unless its run has
-// no other in that window.
+// A member that is replaced would otherwise fall under the window that it had left.
+void PassOnGroupWindows(CatalogDraft& draft) {
+  for (const std::string& group : std::set(draft.edited_groups())) {
+    const auto* old = draft.before().groups.Get(group);
+    const auto* now = draft.now().groups.Get(group);
+    if (old != nullptr && now != nullptr && !draft.KeepsGroup(group) &&
+        (*old)->contains(kSharedWindowKey) && !(*now)->contains(kSharedWindowKey) &&
+        !WindowGroupOf(draft.now(), group).empty()) {
+      draft.SetInGroup(group, kSharedWindowKey, (*old)->at(kSharedWindowKey));
+    }
+  }
+}
+
+// A variable that was added to a running forecast does not hold its window back, unless its run or
+// member has no other in that window.
 Arrays Deciding(const Catalog& catalog, Arrays arrays) {
   const auto is_late = [](const auto& array) { return array->steps.late; };
   if (std::ranges::none_of(arrays, is_late)) return arrays;
-  const auto run_of = [tree = CatalogTree(catalog)](const auto& array) {
-    return tree.RunOf(ParentOf(array->spec.name), array->spec.order);
-  };
-  std::set<std::string> led_runs;
-  for (const auto& array : arrays) {
-    if (!is_late(array)) led_runs.insert(run_of(array));
-  }
+  std::map<std::string, bool> groups;
+  for (const auto& array : arrays) groups[ParentOf(array->spec.name)] |= !is_late(array);
+  const CatalogTree tree(catalog);
+  const std::set<std::string> led = Cover(tree).LedGroups(groups, arrays.front()->spec.order);
   std::erase_if(arrays, [&](const auto& array) {
-    return is_late(array) && led_runs.contains(run_of(array));
+    return is_late(array) && led.contains(ParentOf(array->spec.name));
   });
   return arrays;
 }
@@ -229,6 +246,7 @@ Status KeepRestored(CatalogDraft& draft, const std::string& name) {
 
 Status AssignWindows(CatalogDraft& draft, const std::set<std::string>& retaining,
                      const std::set<std::string>& regrouped) {
+  PassOnGroupWindows(draft);
   WindowAssigner assigner(draft);
   std::set<std::string> relabelled;
   for (const auto& array : draft.EditedArrays()) {

@@ -222,6 +222,8 @@ def test_what_is_missing_is_an_error(cluster, tmp_path):
     cluster.run("backup", tmp_path / "backup")
     with pytest.raises(upwell.NotFound, match="keeps no moment"):
         upwell.open_archive(tmp_path / "backup", at=1)
+    for parity in tmp_path.glob("backup/shards/*/*.parity"):
+        parity.unlink()
     max(tmp_path.glob("backup/shards/*/*"), key=lambda path: path.stat().st_size).unlink()
     with pytest.raises(upwell.DataLoss):
         upwell.open_archive(tmp_path / "backup")["ocean/sst"][:]

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import upwell
 from upwell._commit import commit
@@ -121,3 +122,50 @@ def test_a_cycle_is_finished_once_its_unfinished_nest_has_left_its_run(store, na
     assert not cycle.finished
     cycle.create_array("nest/time", 1, "f8", dims="time")
     assert cycle.finished
+
+
+def hours(count):
+    return xr.Dataset({"sst": (("time", "x"), np.ones((count, 2)))}, {"time": np.arange(count)})
+
+
+def test_a_member_that_shares_the_times_and_starts_later_is_waited_for(store, name):
+    ensemble = store.create_group(name)
+    ensemble.set_members("m*")
+    ensemble.create_array("time", 6, "i8", dims="time")[:] = range(6)
+    for member in ("m0", "m1"):
+        ensemble.create_array(f"{member}/sst", (6, 4), "f4", dims=("time", "x"))[0] = 1
+        ensemble[member].publish(0)
+    ensemble.create_array("m1/diagnostic", (6, 4), "f4", dims=("time", "x"))
+    ensemble.retain(2)
+    for step in range(1, 6):
+        ensemble["m0"].publish(step)
+    assert (ensemble.latest(), ensemble["m1/sst"].dropped) == (0, [])
+    ensemble["m1/sst"].publish(3)
+    assert (ensemble.latest(), ensemble["m0/sst"].dropped) == (3, [range(2)])
+
+
+def test_a_member_that_is_replaced_keeps_what_it_was_told_to(store, name):
+    ensemble, members = store.create_group(name), ("m0", "m1", "m2")
+    ensemble.set_members("m*")
+    for member in members:
+        upwell.to_upwell(hours(1), store.url(f"{name}/{member}"))
+    ensemble["m0/sst"].retain(None)
+    ensemble["m1"].retain(None)
+    ensemble.retain(2)
+    for member in members:
+        upwell.to_upwell(hours(6), store.url(f"{name}/{member}"), mode="w")
+    ensemble.publish(5)
+    assert [ensemble[f"{member}/sst"].dropped for member in members] == [[], [], [range(4)]]
+
+
+def test_a_cycle_that_would_be_deleted_as_it_comes_is_refused(store, name):
+    cycles = store.create_group(name)
+    cycles.set_cycles("run%n", steps=2)
+    cycles.retain_cycles(1)
+    for child in ("run5", "spare"):
+        upwell.to_upwell(hours(2), store.url(f"{name}/{child}"))
+    with pytest.raises(upwell.InvalidArgument, match="older"):
+        upwell.to_upwell(hours(2), store.url(f"{name}/run4"))
+    with pytest.raises(upwell.InvalidArgument, match="older"):
+        cycles.rename("spare", "run4")
+    assert list(cycles) == ["run5", "spare"]

@@ -174,11 +174,21 @@ class Catalog:
     def cover(self, group, dim):
         return set(self.own(group, dim)).union(*(self.cover(m, dim) for m in self.members(group)))
 
+    def pace(self, path):
+        """The member within its run that the array lies in, or else the run's holder."""
+        holder = self.holder(path)
+        for group in ancestors(path):
+            if group == holder or any(group in self.members(above) for above in ancestors(group)):
+                return group
+
     def deciding(self, paths):
         """The variables that say whether a step is whole. Late ones do only where all are late."""
         found = []
         for run in self.runs(p for p in paths if not self.arrays[p].is_label).values():
-            found += [path for path in run if not self.arrays[path].late] or run
+            leaders = [path for path in run if not self.arrays[path].late]
+            late = [path for path in run if path not in leaders]
+            found += leaders
+            found += [p for p in late if not any(within(one, self.pace(p)) for one in leaders)]
         return found
 
     def whole_steps(self, paths):

@@ -53,7 +53,8 @@ def _admit_variable(now, path):
         now.change(path, late=replaced.late, window=window)
     elif holder not in now.restored and not stays_in_run:
         run = before.directly_in(holder, array.dim) + before.run(holder, array.dim)
-        run = [] if holder in now.former else run
+        pace = now.pace(path)
+        run = [] if {holder, pace} & now.former.keys() else [p for p in run if within(p, pace)]
         others = [before.arrays[one] for one in run if not before.arrays[one].is_label]
         now.change(path, late=any(one.published or one.withdrawn for one in others))
 
@@ -64,6 +65,24 @@ def _give_cycles_their_members(now):
         if parent(path) == now.counts_cycles or (rule and path in now.former):
             members, count = (rule.members, rule.count) if rule else ((), 0)
             now.change(path, cycle_members=members, member_count=count)
+
+
+def _pass_windows_to_replacements(now):
+    """A group that is replaced, with its arrays, must not fall under a window that it had left."""
+    before = now.before
+    for path in sorted(now.former.keys() & before.groups.keys() & now.groups.keys()):
+        old, is_under = (
+            before.groups[path],
+            any(now.groups[g].window is not None for g in ancestors(path)),
+        )
+        if is_under and old.window is not None and now.groups[path].window is None:
+            now.change(path, window=old.window, window_dim=old.window_dim)
+    replaced = [p for p in now.former if p in before.arrays and parent(p) in now.former]
+    for _, paths in now.windows().values() if replaced else ():
+        for path in set(paths).intersection(replaced):
+            old, new = before.arrays[path], now.arrays[path]
+            if new.window is None and new.dim == old.dim:
+                now.change(path, window=old.window)
 
 
 def _move_windows(now):
@@ -92,6 +111,7 @@ def _expire_cycles(now):
         if path == now.counts_cycles or not all(map(was_finished, now.counted_cycles(path)))
         for cycle in now.expired_cycles(path)
     ]
+    need(not now.former.keys() & set(expired), "it would be deleted as it comes", "older")
     for cycle in expired:
         if any(now.rule_of(group) for group in ancestors(cycle) if group in now):
             raise NotModelled("the cycle around it is judged again only at its next change")
@@ -108,6 +128,7 @@ def settle(now):
             _sort_into_runs(now, dim)
     if now.former or now.counts_cycles:
         _give_cycles_their_members(now)
+        _pass_windows_to_replacements(now)
     if now.publishers or now.followers or now.declarer:
         _move_windows(now)
     if not now.restored:
