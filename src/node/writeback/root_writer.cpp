@@ -8,6 +8,7 @@ namespace upwell {
 namespace {
 
 constexpr std::int64_t kMaxPackBytes = 64 * kMiB;
+constexpr std::int64_t kOpenSets = 4;  // Of the largest packs. Their sums take memory.
 constexpr int kMaxTidyRounds = 16;
 constexpr std::size_t kDiscardsAtOnce = 16;
 // An upload is worth a few tries at logging its root, for as long as an election takes.
@@ -54,6 +55,8 @@ RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender&
       tiers_(tiers),
       pack_bytes_(std::min(kMaxPackBytes, tiers.memory().share_bytes(MemoryUse::kWriteBack) / 8)) {
   tiers.index().compacting().SetCapacity(2 * pack_bytes_);
+  tiers.index().parity() = options.limits.parity;
+  tiers.index().open_sets().SetCapacity(kOpenSets * pack_bytes_);
 }
 
 Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views,
@@ -66,14 +69,14 @@ Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views
 
 // Nothing is collected before a new recovery point, so cells must leave room for one. They leave as
 // much again until something has been freed, for the writes that the point must then include.
-Task<Status> RootWriter::CheckReserve() {
+Task<Status> RootWriter::CheckReserve(std::int64_t more_bytes) {
   const std::optional<std::int64_t> free_bytes = co_await archive_.FreeBytes();
   const LogState& state = log_.state();
   const bool frees = log_.machine().checkpoint().last_freed > state.recoverable;
   const std::int64_t reserve_bytes =
       (frees ? 1 : 2) * (kLeastReserveBytes + std::ssize(state.shards) * kReserveBytesPerShard +
                          kReservedCatalogs * state.catalog->charge_bytes());
-  if (free_bytes.value_or(reserve_bytes) >= reserve_bytes) co_return Status();
+  if (!free_bytes || *free_bytes >= reserve_bytes + more_bytes) co_return Status();
   co_return Error(Code::kNoSpace,
                   "the archive is full, but for the room that it takes to free more");
 }
