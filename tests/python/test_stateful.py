@@ -1,5 +1,6 @@
 """A quick, seeded share of the sequences in `stateful`, whose command runs many more."""
 
+from collections import Counter
 from random import Random
 
 import pytest
@@ -8,6 +9,8 @@ from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, rule, run_state_machine_as_test
 from stateful import operations
 from stateful.c_client import CClient
+from stateful.declared import bare_log, on_cluster
+from stateful.playing import play, shrink
 from stateful.world import World
 
 import upwell
@@ -45,3 +48,27 @@ class Datasets(RuleBasedStateMachine):
 def test_cells_keep_their_labels_and_nothing_goes_unasked(place, theme):
     share = settings(max_examples=6, stateful_step_count=operations.STEPS)
     run_state_machine_as_test(lambda: Datasets(place, theme), settings=share)
+
+
+def play_all(new_world, seeds):
+    """Gives how often each kind of call was accepted, and retention freed something."""
+    accepted = Counter()
+    for seed in seeds:
+        played = play(world := new_world(), world.sequence(seed))
+        assert not played.finding, shrink(new_world, played).report(seed)
+        accepted.update(kind for kind, was_accepted in world.outcomes if was_accepted)
+    return accepted
+
+
+@pytest.mark.parametrize("first", range(0, 1000, 250))
+def test_the_log_follows_the_rules_of_declared_datasets(first, tmp_path):
+    with bare_log.worlds(tmp_path) as new_world:
+        accepted = play_all(new_world, range(first, first + 250))
+    assert accepted["a cycle expires"] and accepted["a window drops steps"]
+
+
+def test_a_cluster_follows_them_with_restores_and_a_restricted_user(tmp_path):
+    with upwell.local_cluster(nodes=2, shards=4) as cluster:
+        with on_cluster.worlds(tmp_path, *on_cluster.prepare(cluster, tmp_path)) as new_world:
+            accepted = play_all(new_world, range(40))
+    assert accepted["a cycle expires"] and accepted["a window drops steps"] and accepted["restore"]

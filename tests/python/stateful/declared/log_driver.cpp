@@ -10,6 +10,7 @@
 #include "client/cluster/known_array.h"
 #include "client/write/edit_encoding.h"
 #include "log/catalog_writer.h"
+#include "log/declarations.h"
 #include "node/read/listings.h"
 #include "unit/log/test_log.h"
 #include "upwell/group_steps.h"
@@ -68,11 +69,12 @@ class Driver {
   }
 
   Json Reply(const Json& calls) {
-    Json reply = {{"groups", Json::array()}, {"arrays", Json::object()}};
+    Json reply = {{"groups", Json::object()}, {"arrays", Json::object()}};
     if (const Status status = Commit(calls, reply); !status.ok())
       reply["refusal"] = status.message();
     const Catalog& catalog = *log_.state().catalog;
-    for (const auto& [path, attributes] : catalog.groups) reply["groups"].push_back(path);
+    for (const auto& [path, attributes] : catalog.groups)
+      reply["groups"][path] = attributes->contains(kFinishedKey);
     for (const auto& [path, id] : catalog.names) {
       const ArrayInfo array = InfoOf(*catalog.Find(id));
       reply["arrays"][path] = {array.spec.shape[0], array.retained_steps.value_or(0), array.late,

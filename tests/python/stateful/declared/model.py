@@ -44,6 +44,7 @@ class Commit(Catalog):
         self.declarer = None  # The group or array that declares a window or members.
         self.counts_cycles = None  # The group whose cycles are counted, though none is finished.
         self.relabels = False  # Cells get another coordinate, and a client refuses if it differs.
+        self.effects = set()  # What retention has done, so that a run can count it.
         self.may_drop = {}  # By array: steps that the call may drop or spare.
 
     def change(self, path, **fields):
@@ -151,6 +152,8 @@ class Commit(Catalog):
         self.change(path, finished=True)
 
     def retain(self, path, steps):
+        if not steps and path in self.groups and not self.cover(path, self.dim(path)):
+            raise NotModelled("a window may be ended whatever the group covers now")
         self._covered(path)
         if path in self.groups:
             dim = self.dim(path)

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from stateful.declared.rules import DIMS, ancestors, last, parent
+from stateful.declared.rules import DIMS, Group, ancestors, last, parent
 
 CALLS = 30  # In a sequence.
 MOST_ARRAYS = 30
@@ -357,7 +357,7 @@ def delete(draw):
     yield "delete", draw.among(draw.catalog.arrays) if draw.chance(0.5) else draw.group()
 
 
-@move(0.1, "restores")
+@move(0.4, "restores")
 def restore(draw):
     """It is slow, since it runs a command. It takes groups that have their own labels."""
     if library := draw.world.library:
@@ -366,6 +366,8 @@ def restore(draw):
         old = parent(old) if draw.chance(0.2) else old
         into = draw.group(lambda group: group.cycles or group.window or draw.chance(0.3))
         yield "restore", old, draw.name_in(into)
+        if draw.catalog.groups.get(into, Group()).cycles:
+            yield from run_cycle(draw)
 
 
 THEMES = sorted({theme for _, themes in MOVES.values() for theme in themes})

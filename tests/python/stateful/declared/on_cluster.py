@@ -12,6 +12,7 @@ from stateful.declared.rules import DIMS, Catalog, first, last
 from stateful.declared.world import RIGHTS, Facts, Refusal, World
 from stateful.model import Finding
 from upwell._commit import commit
+from upwell._declaring import is_finished
 from upwell._local import NATIVE_COMMAND
 from upwell._spec import make_spec
 
@@ -138,7 +139,8 @@ class Store:
 
     def look(self, root):
         listing = self.cluster._session.list(root)
-        return listing.groups, {
+        groups = {path: is_finished(attributes) for path, attributes in listing.groups.items()}
+        return groups, {
             one.spec.name: Facts(
                 one.spec.shape[0], one.retained_steps or 0, one.late,
                 _steps(one.published), _steps(one.dropped),

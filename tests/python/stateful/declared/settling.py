@@ -45,7 +45,7 @@ def _admit_variable(now, path):
     """Says whether a newcomer is late, and passes on the window of one that it replaces."""
     before, array, origin, holder = now.before, now.arrays[path], now.origin(path), now.holder(path)
     stays_in_run = origin and before.holder(origin) == now.origin(holder)
-    now.relabels |= bool(origin) and not stays_in_run
+    now.relabels |= bool(origin) and not (stays_in_run and f"{holder}/{array.dim}" in now)
     if path in before.arrays and parent(path) not in now.former:
         replaced = before.arrays[path]
         inherits = array.window is None and array.dim == replaced.dim
@@ -77,7 +77,8 @@ def _move_windows(now):
             behind = now.behind(owner, steps, paths)
             for path in paths:
                 now.may_drop[path] = now.may_drop.get(path, 0) | behind
-                if must:
+                if must and behind & ~now.arrays[path].dropped:
+                    now.effects.add("a window drops steps")
                     now.change(path, dropped=now.arrays[path].dropped | behind)
 
 
@@ -96,6 +97,7 @@ def _expire_cycles(now):
         if any(now.rule_of(group) for group in ancestors(cycle) if group in now):
             raise NotModelled("the cycle around it is judged again only at its next change")
         if cycle in now:
+            now.effects.add("a cycle expires")
             now.delete(cycle)
 
 

@@ -48,7 +48,11 @@ def _named(name, *arguments):
 
 
 class World:
-    """`store` has `call` and `look`. `library` is the catalog of the backup that it restores from."""
+    """`library` is the catalog of the backup that `store` restores from.
+
+    A store's `call` makes a call. Its `look` gives, by path, whether each group is finished and the
+    `Facts` of each array.
+    """
 
     def __init__(self, store, root, library=None, has_user=False):
         self.store, self.root, self.library, self.has_user = store, root, library, has_user
@@ -100,6 +104,7 @@ class World:
             self.compare(after := Commit(self.catalog) if why else after)
         except Finding as finding:
             raise Finding(f"{finding.kind}, after {name}", finding.detail) from None
+        self.outcomes += [(effect, True) for effect in sorted(after.effects)]
         self.catalog = Catalog(after.groups, after.arrays)
 
     def judge(self, why, refusal):
@@ -121,6 +126,12 @@ class World:
                 raise Finding(f"LOST: steps of {_kind_of(path)}", f"{path}: {listed(lost)}")
         if extra := names - expected:
             raise Finding("a name is too many", sorted(extra))
+        for path in filter(model.rule_of, groups):
+            if groups[path] != model.is_finished(path):
+                raise Finding(
+                    "a cycle counts as finished" if groups[path] else "a cycle is not finished",
+                    path,
+                )
         windows = {path: steps for steps, paths in model.windows().values() for path in paths}
         for path, array in model.arrays.items():
             found = arrays[path]
