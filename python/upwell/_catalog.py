@@ -37,7 +37,7 @@ class Contents:
     arrays: dict[str, _native.ArrayInfo]  # By the last part of their names.
     groups: dict[str, "Contents"]
     lone: bool = False  # Whether `name` is an array, shown as a group that holds only it.
-    id: int = 0  # Of the group or the lone array. Zero for a group until all nodes run 0.4.0.
+    id: int = 0  # Of the group or the lone array.
     reused_at: int = 0  # As in a listing, and for all that was fetched with it.
 
     @property
@@ -122,12 +122,6 @@ class Contents:
             return _native.GroupSteps.of(self.listing(), "").dim
         except (NotFound, InvalidArgument):
             return _native.declarations_in(self.attributes).steps or None
-
-    def groups_sharing(self, dim: str, path: str = "") -> set[str]:
-        """The paths of this group, which is at `path`, and of those in its run."""
-        runs = _native.GroupSteps.along(self.listing(), dim).runs
-        groups = {parent_of(self.path_of(i)) for r in runs if r.name == self.name for i in r.arrays}
-        return {join(path, group) if group else path for group in groups}
 
     def is_undeclared(self) -> bool:
         """Whether it has neither named the dimension of its steps, nor has a `time`."""

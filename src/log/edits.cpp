@@ -16,6 +16,7 @@
 #include "log/level4/ending.h"
 #include "log/level4/lateness.h"
 #include "log/references.h"
+#include "log/rounding_rules.h"
 #include "log/source_rules.h"
 #include "log/step_rules.h"
 
@@ -107,6 +108,7 @@ class Editor {
       UPWELL_TRY(CheckHoldsSource(*array));
       UPWELL_TRY(CheckPublishedHaveLabels(*array));
     }
+    UPWELL_TRY(CheckRoundedArrays(state_, catalog_, draft_.edited_arrays()));
     UPWELL_LET(expiry, IsDeclared() ? datasets_.Settle(published_)
                                     : level4::EndChange(draft_, published_, begun_, restores_));
     UPWELL_TRY(Expire(expiry));

@@ -14,6 +14,7 @@
 #include "grid/copy.h"
 #include "grid/spec.h"
 #include "log/encoding.h"
+#include "log/rounding_rules.h"
 #include "log/step_rules.h"
 
 namespace upwell {
@@ -118,6 +119,8 @@ void AddWrite(const BoxWrite& write, const WrittenArray& array, PlannedChange& c
   }
   pb::Part& encoded = *change.message.add_parts();
   encoded.set_array(write.array);
+  if (change.parts.empty() || change.parts.back().layout != array.layout)
+    NoteRounding(array.rounding, encoded);
   Encode(part.box, encoded.mutable_box());
   change.parts.push_back(std::move(part));
 }

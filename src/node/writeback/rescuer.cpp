@@ -4,7 +4,6 @@
 
 #include "log/encoding.h"
 #include "tiers/common/block.h"
-#include "tiers/common/compute.h"
 #include "wire/holder_methods.h"
 #include "wire/peer_names.h"
 
@@ -16,15 +15,15 @@ constexpr std::size_t kMaxCases = 65'536;
 
 }  // namespace
 
-Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& runtime, Caller& caller,
-                 Counters& counters, TierManager& tiers, RootWriter& roots)
+Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& /*runtime*/,
+                 Caller& caller, Counters& counters, TierManager& tiers, RootWriter& roots)
     : log_(log),
       options_(options),
-      runtime_(runtime),
       caller_(caller),
       repaired_images_(counters["repaired_images"]),
       tiers_(tiers),
-      roots_(roots) {
+      roots_(roots),
+      parity_(log, options, roots, counters, tiers) {
   roots.AddToEachWriteBack(std::bind_front(&Rescuer::AddCopies, this));
   tiers.disk().Protect([this](const ChunkKey& chunk) {
     return HasCase(chunk) || log_.state().damaged.contains({chunk, Version{}, LostPiece::kImage});
@@ -32,6 +31,8 @@ Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& runtim
 }
 
 Task<> Rescuer::Run() {
+  Scope scope;
+  scope.Spawn(parity_.Run());
   for (;; co_await Sleep(options_.upkeep_period)) {
     while (cases_.empty()) co_await news_.Wait();
     std::set<ShardId> shards;
@@ -87,18 +88,12 @@ Task<Bytes> Rescuer::FromDisk(const ArchivedImage& image) {
   co_return Bytes();
 }
 
-// From memory, or from the disk of another node of the shard.
+// From memory, from the disk of another node of the shard, or from the rest of its pack's set.
 Task<Bytes> Rescuer::FromElsewhere(ShardId shard, const ArchivedImage& image) {
   const auto array = log_.state().catalog->FindReadable(image.chunk);
   if (array == nullptr) co_return Bytes();
-  if (const Image* kept = tiers_.memory().Find(image.chunk);
-      kept != nullptr && kept->version == image.version) {
-    auto encode = [layout = array->layout, image, cells = kept->cells] {
-      const Bytes block = EncodeImage(*layout, image.chunk, image.version, cells.Plain());
-      return block.empty() ? EncodeTombstone(image.chunk, image.version) : block;
-    };
-    co_return co_await Compute(runtime_, 8 * array->layout->chunk_bytes(), std::move(encode));
-  }
+  const Bytes encoded = co_await tiers_.EncodeFromMemory(array->layout, image.chunk, image.version);
+  if (!encoded.empty()) co_return encoded;
   pb::BlockName name;
   Encode(image.chunk, name.mutable_chunk());
   name.set_version(Raw(image.version));
@@ -109,7 +104,8 @@ Task<Bytes> Rescuer::FromElsewhere(ShardId shard, const ArchivedImage& image) {
                                                               Now() + options_.failure_timeout);
     if (reply.ok() && IsCopyOf(image, reply->cells)) co_return reply->cells;
   }
-  co_return Bytes();
+  const Result<Bytes> rebuilt = co_await tiers_.parity().RebuildBlock(image);
+  co_return rebuilt.ok() ? *rebuilt : Bytes();
 }
 
 // A remnant keeps its version when it is mended, so a cache may have an earlier state of it.
