@@ -69,6 +69,7 @@ def test_the_log_follows_the_rules_of_declared_datasets(first, tmp_path):
 
 def test_a_cluster_follows_them_with_restores_and_a_restricted_user(tmp_path):
     with upwell.local_cluster(nodes=2, shards=4) as cluster:
-        with on_cluster.worlds(tmp_path, *on_cluster.prepare(cluster, tmp_path)) as new_world:
+        prepared = on_cluster.prepare(cluster, tmp_path)
+        with on_cluster.worlds(tmp_path, *prepared) as new_world:
             accepted = play_all(new_world, range(40))
     assert accepted["a cycle expires"] and accepted["a window drops steps"] and accepted["restore"]

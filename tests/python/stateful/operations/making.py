@@ -30,7 +30,7 @@ def _declare(world, random, node, form):
     members = [
         lambda: node.handle.set_members("m*"),
         lambda: world.c.call("group_set_members", group(), "m*"),
-        lambda: world.command("set-members", node.path, "m*"),
+        lambda: world.command("set-members", node.path, "--members", "m*"),
     ]
     call = random.choice(cycles if node.path.endswith("/cycles") else members)
     world.attempt("declare", node.path, call, ordinary=True)
