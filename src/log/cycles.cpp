@@ -149,8 +149,9 @@ std::map<std::string, CycleRule> CyclesToJudge(const CatalogDraft& draft,
       const auto rule = cycles.contains(name) ? std::nullopt : RuleOver(catalog, name);
       if (!rule) continue;
       const bool stays = array != nullptr && array->spec.name != name &&
-                         (array->published.CountIn(0, kMaxExtent) >= rule->steps) !=
-                             FinishOf(catalog, name).empty();
+                         (array->published.CountIn(0, kMaxExtent) < rule->steps
+                              ? FinishOf(catalog, name).empty()
+                              : !FinishOf(catalog, name).empty() && !draft.IsNewcomer(*array));
       if (!stays) cycles.emplace(name, *rule);
     }
   };

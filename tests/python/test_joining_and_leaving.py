@@ -121,3 +121,13 @@ def test_a_cycle_is_finished_once_its_unfinished_nest_has_left_its_run(store, na
     assert not cycle.finished
     cycle.create_array("nest/time", 1, "f8", dims="time")
     assert cycle.finished
+
+
+def test_a_cycle_is_judged_again_when_published_variables_move_in(store, name):
+    (forecast := store.create_group(name)).set_cycles("run%n", steps=1, members="m0")
+    cycle = forecast.create_group("run1")
+    cycle.create_group("m0", steps="step").create_array("sst", 1, "f4", dims="step").publish(0)
+    variable(forecast, "inputs/wind", 1).publish(0)
+    assert cycle.finished
+    forecast.rename("inputs/wind", "run1/wind")  # Its steps now run along time, and m0 has none.
+    assert (cycle.latest(), cycle.finished) == (None, False)

@@ -230,12 +230,14 @@ class Catalog:
             return self.groups[cycle].finished
 
         def is_done(paths):
-            return self.whole_steps(paths).bit_count() >= rule.steps
+            return common(self.arrays[p].published for p in paths).bit_count() >= rule.steps
 
         def done(members):
-            return [is_done(self.cover(m, dim)) for m in members if self.has_variables(m, dim)]
+            covers = [deciding & self.cover(member, dim) for member in members]
+            return [is_done(paths) for paths in covers if paths]
 
-        own = self.deciding(self.own(cycle, dim := self.dim(cycle)))
+        deciding = set(self.deciding(self.cover(cycle, dim := self.dim(cycle))))
+        own = deciding.intersection(self.own(cycle, dim))
         counted = set(self.matches(cycle, rule.members))
         return (
             (is_done(own) if own else rule.count > 0)

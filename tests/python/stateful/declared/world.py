@@ -139,6 +139,11 @@ class World:
                 raise Finding("steps were not dropped", f"{path}: {listed(kept)}")
             if found.dropped != array.dropped:
                 model.change(path, dropped=found.dropped)
+            if path in model.followers:  # It need not publish a step that the same commit drops.
+                array = array._replace(
+                    published=array.published & (found.published | ~found.dropped)
+                )
+                model.change(path, published=array.published)
             steps = found if array.is_label else array  # Nothing depends on those of labels.
             wanted = array.length, windows.get(path, 0), steps.late, steps.published, found.dropped
             if found != wanted:
