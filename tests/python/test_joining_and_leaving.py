@@ -169,3 +169,13 @@ def test_a_cycle_that_would_be_deleted_as_it_comes_is_refused(store, name):
     with pytest.raises(upwell.InvalidArgument, match="older"):
         cycles.rename("spare", "run4")
     assert list(cycles) == ["run5", "spare"]
+
+
+def test_a_cycle_is_judged_again_when_published_variables_move_in(store, name):
+    (forecast := store.create_group(name)).set_cycles("run%n", steps=1, members="m0")
+    cycle = forecast.create_group("run1")
+    cycle.create_group("m0", steps="step").create_array("sst", 1, "f4", dims="step").publish(0)
+    variable(forecast, "inputs/wind", 1).publish(0)
+    assert cycle.finished
+    forecast.rename("inputs/wind", "run1/wind")  # Its steps now run along time, and m0 has none.
+    assert (cycle.latest(), cycle.finished) == (None, False)
