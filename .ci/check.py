@@ -73,10 +73,15 @@ def unit(name: str, directory: str, flags: str, need: str, *, before: str = "") 
 def pytest(
     name: str, flags: str, *needs: str, workers: int, before: str = "", venv: str = ".venv"
 ) -> Step:
-    """Each of the `workers`, which are for 32 cores, runs a cluster of six processes or more."""
+    """Each of the `workers`, which are for 32 cores, runs a cluster of six processes or more.
+
+    What the tests leave on disk is kept only if one fails.
+    """
     runner = f"""{before}
+        scratch=$(mktemp -d -t pytest-XXXXXX)
         {venv}/bin/pytest -q -n {2 if IS_SMALL else max(2, workers * CORES // 32)} \\
-          --dist=worksteal --junit-xml=$report {flags}"""
+          --dist=worksteal --junit-xml=$report --basetemp=$scratch {flags}
+        rm -rf $scratch"""
     return Step(name, without_skips(name, runner), ("tools", *needs), "clusters")
 
 
