@@ -22,6 +22,7 @@ pytestmark = pytest.mark.timeout(3600)
 needs_micromamba = pytest.mark.skipif(not shutil.which("micromamba"), reason="needs micromamba")
 
 NOBODY = 65534
+CORES = len(os.sched_getaffinity(0))
 # What RHEL 8 has, or older.
 OLDEST_SYSTEM = ["sysroot_linux-64=2.28", "libstdcxx-ng<9", "libgcc-ng<9", "libzlib=1.2.11"]
 COMMAND_LINE_TESTS = ["client_process", "commands", "cycle_commands", "linking", "losses"]
@@ -118,7 +119,8 @@ def wheel_for(testrun_uid):
         if testrun_uid not in mark.read():
             shutil.rmtree(ROOT / "dist", ignore_errors=True)
             print(testrun_uid, file=mark)
-            awaited = {"CCACHE_PREFIX": ""}  # So it does not give way.
+            # Most of these tests wait for it, so it does not give way.
+            awaited = {"CCACHE_PREFIX": "", "CMAKE_BUILD_PARALLEL_LEVEL": max(2, CORES * 2 // 3)}
             run(ROOT / "python/build_wheel.sh", **cached_build(ROOT) | awaited)
     return lambda python: next(ROOT.glob(f"dist/*-cp{python.replace('.', '')}-manylinux_2_28_*"))
 
@@ -205,8 +207,7 @@ def test_the_wheel_passes_the_tests_of_the_command_line(work, wheel_for):
     run(prefix / "bin/pip", *PIP_INSTALL, wheel_for("3.11"), *runners)
     (command,) = prefix.glob("lib/*/site-packages/upwell/bin/upwell")
     tests = [ROOT / f"tests/cluster/test_{name}.py" for name in COMMAND_LINE_TESTS]
-    workers = max(2, len(os.sched_getaffinity(0)) // 4)
-    pytest_there = [prefix / "bin/pytest", "-q", f"-n{workers}", "-pno:cacheprovider"]
+    pytest_there = [prefix / "bin/pytest", "-q", f"-n{max(2, CORES // 4)}", "-pno:cacheprovider"]
     pytest_there += ["-k", "not test_up_says_how_to_get_etcd"]  # The wheel carries one.
     run(*pytest_there, f"--basetemp={work}/tests", *tests, cwd=ROOT, UPWELL_BINARY=command)
 
