@@ -31,8 +31,10 @@ class Lateness {
     if (old && StaysInRun(old->spec, group)) return old->steps.late;
     for (const std::string& dim : spec.dims) {
       const std::string holder = now_.RunOf(group, dim);
-      if ((dim == spec.order || dim == cover_.StepsDimOf(holder)) && HasBegun(holder, dim))
+      if ((dim == spec.order || dim == cover_.StepsDimOf(holder)) &&
+          HasBegun(holder, cover_.PacesOf(group, dim).front(), dim)) {
         return true;
+      }
     }
     return false;
   }
@@ -51,16 +53,17 @@ class Lateness {
            IdOf(draft_.now(), now_.RunOf(group, old.order));
   }
 
-  // Whether a variable of that run had published or withdrawn a step before the change.
-  bool HasBegun(const std::string& holder, const std::string& dim) {
-    if (!draft_.KeepsGroup(holder)) return false;
-    const auto [begun, is_new] = begun_.try_emplace({holder, dim});
+  // Whether a variable of that run, in or below the group `pace`, had published or withdrawn a step
+  // before the change.
+  bool HasBegun(const std::string& holder, const std::string& pace, const std::string& dim) {
+    if (!draft_.KeepsGroup(holder) || !draft_.KeepsGroup(pace)) return false;
+    const auto [begun, is_new] = begun_.try_emplace({pace, dim});
     if (!is_new) return begun->second;
     const Catalog& before = draft_.before();
     return begun->second = std::ranges::any_of(
                CatalogTree(before).GroupsOfRun(holder, dim), [&](const std::string& group) {
                  const std::optional<std::int64_t> length = before.LengthIn(group, dim);
-                 return length && before.IsRunning(group, dim, *length) &&
+                 return length && IsWithin(group, pace) && before.IsRunning(group, dim, *length) &&
                         !OnlyLabelsRun(before, group, dim);
                });
   }
@@ -95,18 +98,18 @@ class RunSettler {
   RunSettler(CatalogDraft& draft, const Rights& rights) : draft_(draft), rights_(rights) {}
 
   Result<std::set<std::string>> Settle() && {
-    std::set<GroupAndDim> places;  // Outer groups come first.
-    for (const auto& [group, dim] : TouchedDims(draft_)) {
+    std::set<GroupAndDim> places = TouchedDims(draft_);
+    for (const auto& [group, dim] : places) {
       if (draft_.KeepsGroup(group) && before_.HasCoordinate(group, dim) &&
           !now_.HasCoordinate(group, dim)) {
         Mark(group, dim);
       }
-      places.emplace(group, dim);
-      if (!now_.HasCoordinate(group, dim) && !IsMarked(group, dim)) continue;
-      for (const std::string& inner : now_.GroupsBelow(group)) places.emplace(inner, dim);
     }
+    // Outer groups come first, so this reaches the inner ones that it adds.
     for (const auto& [group, dim] : places) {
       if (now_.HasDim(group, dim)) UPWELL_TRY(SettleGroup(group, dim));
+      if (!now_.HasCoordinate(group, dim) && !IsMarked(group, dim)) continue;
+      for (const std::string& inner : now_.GroupsBelow(group)) places.emplace(inner, dim);
     }
     return std::move(changed_);
   }
@@ -170,10 +173,12 @@ class RunSettler {
       lengths = fmt::format("a length of {}, not {}", draft_.now().LengthIn(group, dim).value_or(0),
                             draft_.now().LengthIn(holder, dim).value_or(0));
     }
-    return Error(Code::kInvalidArgument, "'{}' shares '{}' with '{}', but would give it {}; {}",
-                 rights_.MaySee(group) ? group : "an inner group", dim, holder, lengths,
-                 has_grown ? fmt::format("add the steps to '{}' and its groups at once", holder)
-                           : "if its steps are its own, give it its own coordinate first");
+    return Error(
+        Code::kInvalidArgument, "'{}' shares '{}' with '{}', but would give it {}; {}",
+        rights_.MaySee(group) ? group : "an inner group", dim, holder, lengths,
+        has_grown
+            ? fmt::format("add the steps to '{}' and its groups at once", holder)
+            : "if its steps are its own, give it its own coordinate first, or store it elsewhere");
   }
 
   CatalogDraft& draft_;

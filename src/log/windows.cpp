@@ -32,21 +32,30 @@ class WindowAssigner {
 
   Status Admit(const ArrayEntry& newcomer) {
     const std::string group = ParentOf(newcomer.spec.name);
+    const auto former = draft_.before().Find(newcomer.id());
     const ArrayId* replaced = draft_.before().names.Get(newcomer.spec.name);
     if (replaced != nullptr && (group.empty() || draft_.KeepsGroup(group))) {
       const ArrayEntry& old = *draft_.before().Find(*replaced);
-      // A client of 0.4.0 gives its copy the number, but not the group.
-      const bool is_free = !newcomer.own_window || (newcomer.retained_steps > 0 &&
-                                                    newcomer.retained_steps == old.retained_steps);
+      // A client of 0.4.0 gives the copy that it makes elsewhere the number, but not the group.
+      const bool has_its_number = !(former && ParentOf(former->spec.name) == group) &&
+                                  newcomer.retained_steps > 0 &&
+                                  newcomer.retained_steps == old.retained_steps;
+      const bool is_free = !newcomer.own_window || has_its_number;
       if (is_free && old.spec.order == newcomer.spec.order &&
           (old.own_window || old.window_group != 0)) {
         return Give(newcomer, {old.retained_steps, old.window_group}, old.own_window);
       }
     }
+    // With its group it is new data, but an outer window must not take what its name was to keep.
+    if (replaced != nullptr && !newcomer.own_window && !draft_.KeepsGroup(group) &&
+        finder_.For(newcomer).steps > 0) {
+      const ArrayEntry& old = *draft_.before().Find(*replaced);
+      if (old.own_window && old.spec.order == newcomer.spec.order)
+        return Give(newcomer, {old.retained_steps, 0}, /*own=*/true);
+    }
     const std::string path = PathInWindow(draft_.now(), newcomer);
-    const auto old = draft_.before().Find(newcomer.id());
     const bool came_with_window =
-        old && !path.empty() && path == PathInWindow(draft_.before(), *old);
+        former && !path.empty() && path == PathInWindow(draft_.before(), *former);
     return came_with_window ? Status() : Review(newcomer);
   }
 
@@ -100,20 +109,30 @@ class WindowAssigner {
   WindowFinder finder_{draft_.now()};
 };
 
-// A variable that was added to a running forecast does not hold its window back, unless its run has
-// no other in that window.
+// A member that is replaced would otherwise fall under the window that it had left.
+void PassOnGroupWindows(CatalogDraft& draft) {
+  for (const std::string& group : std::set(draft.edited_groups())) {
+    const auto* old = draft.before().groups.Get(group);
+    const auto* now = draft.now().groups.Get(group);
+    if (old != nullptr && now != nullptr && !draft.KeepsGroup(group) &&
+        (*old)->contains(kSharedWindowKey) && !(*now)->contains(kSharedWindowKey) &&
+        !WindowGroupOf(draft.now(), group).empty()) {
+      draft.SetInGroup(group, kSharedWindowKey, (*old)->at(kSharedWindowKey));
+    }
+  }
+}
+
+// A variable that was added to a running forecast does not hold its window back, unless its run or
+// member has no other in that window.
 Arrays Deciding(const Catalog& catalog, Arrays arrays) {
   const auto is_late = [](const auto& array) { return array->steps.late; };
   if (std::ranges::none_of(arrays, is_late)) return arrays;
-  const auto run_of = [tree = CatalogTree(catalog)](const auto& array) {
-    return tree.RunOf(ParentOf(array->spec.name), array->spec.order);
-  };
-  std::set<std::string> led_runs;
-  for (const auto& array : arrays) {
-    if (!is_late(array)) led_runs.insert(run_of(array));
-  }
+  std::map<std::string, bool> groups;
+  for (const auto& array : arrays) groups[ParentOf(array->spec.name)] |= !is_late(array);
+  const CatalogTree tree(catalog);
+  const std::set<std::string> led = Cover(tree).LedGroups(groups, arrays.front()->spec.order);
   std::erase_if(arrays, [&](const auto& array) {
-    return is_late(array) && led_runs.contains(run_of(array));
+    return is_late(array) && led.contains(ParentOf(array->spec.name));
   });
   return arrays;
 }
@@ -227,6 +246,7 @@ Status KeepRestored(CatalogDraft& draft, const std::string& name) {
 
 Status AssignWindows(CatalogDraft& draft, const std::set<std::string>& retaining,
                      const std::set<std::string>& regrouped) {
+  PassOnGroupWindows(draft);
   WindowAssigner assigner(draft);
   std::set<std::string> relabelled;
   for (const auto& array : draft.EditedArrays()) {

@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import upwell
+from upwell._commit import commit
 
 ROW = np.ones(2)
 
@@ -85,3 +87,85 @@ def test_nor_does_it_when_it_gets_an_array_again(store, name):
     assert (seen.dropped, seen.latest()) == ([], None)
     with pytest.raises(upwell.InvalidArgument, match="set_members"):
         model.append({"sst": ROW, "obs/t": ROW})
+
+
+def test_a_group_that_defines_a_dimension_again_leaves_those_in_it_usable(store, name):
+    outer = store.create_group(name)
+    outer.create_array("lat", 4, "f8", dims="lat")
+    outer.create_array("nest/inner/mask", 4, "i1", dims="lat")
+    outer.create_array("nest/mask", 3, "i1", dims="lat")
+    outer.create_array("nest/depth", 3, "f4", dims="lat")
+    assert outer["nest"].sizes == {"lat": 3}
+    assert outer["nest/inner"].sizes == {"lat": 4}
+
+
+def test_a_copy_keeps_its_own_window_though_that_is_as_long_as_its_groups(store, name):
+    (model := run(store, name, 4)).retain(3)
+    variable(model, ".copy", 4).retain(3)
+
+    def swap(draft):
+        draft.edits.remove(f"{name}/sst")
+        draft.edits.rename(f"{name}/.copy", f"{name}/sst")
+
+    commit(store._session, swap)
+    model.retain(1)
+    append(model, 1)
+    assert model["sst"].dropped == [range(2)]
+
+
+def test_a_cycle_is_finished_once_its_unfinished_nest_has_left_its_run(store, name):
+    store.create_group(name).set_cycles("run%n", steps=1)
+    cycle = run(store, f"{name}/run1")
+    variable(cycle, "nest/sst")
+    cycle.resize(time=1)
+    cycle["sst"].publish(0)
+    assert not cycle.finished
+    cycle.create_array("nest/time", 1, "f8", dims="time")
+    assert cycle.finished
+
+
+def hours(count):
+    return xr.Dataset({"sst": (("time", "x"), np.ones((count, 2)))}, {"time": np.arange(count)})
+
+
+def test_a_member_that_shares_the_times_and_starts_later_is_waited_for(store, name):
+    ensemble = store.create_group(name)
+    ensemble.set_members("m*")
+    ensemble.create_array("time", 6, "i8", dims="time")[:] = range(6)
+    for member in ("m0", "m1"):
+        ensemble.create_array(f"{member}/sst", (6, 4), "f4", dims=("time", "x"))[0] = 1
+        ensemble[member].publish(0)
+    ensemble.create_array("m1/diagnostic", (6, 4), "f4", dims=("time", "x"))
+    ensemble.retain(2)
+    for step in range(1, 6):
+        ensemble["m0"].publish(step)
+    assert (ensemble.latest(), ensemble["m1/sst"].dropped) == (0, [])
+    ensemble["m1/sst"].publish(3)
+    assert (ensemble.latest(), ensemble["m0/sst"].dropped) == (3, [range(2)])
+
+
+def test_a_member_that_is_replaced_keeps_what_it_was_told_to(store, name):
+    ensemble, members = store.create_group(name), ("m0", "m1", "m2")
+    ensemble.set_members("m*")
+    for member in members:
+        upwell.to_upwell(hours(1), store.url(f"{name}/{member}"))
+    ensemble["m0/sst"].retain(None)
+    ensemble["m1"].retain(None)
+    ensemble.retain(2)
+    for member in members:
+        upwell.to_upwell(hours(6), store.url(f"{name}/{member}"), mode="w")
+    ensemble.publish(5)
+    assert [ensemble[f"{member}/sst"].dropped for member in members] == [[], [], [range(4)]]
+
+
+def test_a_cycle_that_would_be_deleted_as_it_comes_is_refused(store, name):
+    cycles = store.create_group(name)
+    cycles.set_cycles("run%n", steps=2)
+    cycles.retain_cycles(1)
+    for child in ("run5", "spare"):
+        upwell.to_upwell(hours(2), store.url(f"{name}/{child}"))
+    with pytest.raises(upwell.InvalidArgument, match="older"):
+        upwell.to_upwell(hours(2), store.url(f"{name}/run4"))
+    with pytest.raises(upwell.InvalidArgument, match="older"):
+        cycles.rename("spare", "run4")
+    assert list(cycles) == ["run5", "spare"]
