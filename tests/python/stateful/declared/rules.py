@@ -180,6 +180,7 @@ class Catalog:
         for group in ancestors(path):
             if group == holder or any(group in self.members(above) for above in ancestors(group)):
                 return group
+        return holder
 
     def deciding(self, paths):
         """The variables that say whether a step is whole. Late ones do only where all are late."""
