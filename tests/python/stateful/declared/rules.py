@@ -174,11 +174,22 @@ class Catalog:
     def cover(self, group, dim):
         return set(self.own(group, dim)).union(*(self.cover(m, dim) for m in self.members(group)))
 
+    def pace(self, path):
+        """The member within its run that the array lies in, or else the run's holder."""
+        holder = self.holder(path)
+        for group in ancestors(path):
+            if group == holder or any(group in self.members(above) for above in ancestors(group)):
+                return group
+        return holder
+
     def deciding(self, paths):
         """The variables that say whether a step is whole. Late ones do only where all are late."""
         found = []
         for run in self.runs(p for p in paths if not self.arrays[p].is_label).values():
-            found += [path for path in run if not self.arrays[path].late] or run
+            leaders = [path for path in run if not self.arrays[path].late]
+            late = [path for path in run if path not in leaders]
+            found += leaders
+            found += [p for p in late if not any(within(one, self.pace(p)) for one in leaders)]
         return found
 
     def whole_steps(self, paths):
@@ -230,12 +241,14 @@ class Catalog:
             return self.groups[cycle].finished
 
         def is_done(paths):
-            return self.whole_steps(paths).bit_count() >= rule.steps
+            return common(self.arrays[p].published for p in paths).bit_count() >= rule.steps
 
         def done(members):
-            return [is_done(self.cover(m, dim)) for m in members if self.has_variables(m, dim)]
+            covers = [deciding & self.cover(member, dim) for member in members]
+            return [is_done(paths) for paths in covers if paths]
 
-        own = self.deciding(self.own(cycle, dim := self.dim(cycle)))
+        deciding = set(self.deciding(self.cover(cycle, dim := self.dim(cycle))))
+        own = deciding.intersection(self.own(cycle, dim))
         counted = set(self.matches(cycle, rule.members))
         return (
             (is_done(own) if own else rule.count > 0)
