@@ -318,4 +318,4 @@ def test_a_snapshot_of_an_undone_run_is_not_taken_for_a_new_one(cluster, tmp_pat
     ):
         with pytest.raises(upwell.NotFound):
             use()
-    assert cluster.connect(timeout=24).at(name)["a"][:].tolist() == [2] * 4
+    assert cluster.connect(timeout=24).open("a", snapshot=name)[:].tolist() == [2] * 4

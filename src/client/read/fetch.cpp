@@ -258,6 +258,13 @@ Task<Status> Round::Ask(Share& share) {
     for (Answered& hedge : hedges) UPWELL_CO_TRY(co_await Accept(hedge.share, hedge.reply));
     co_return Status();
   }
+  if (!reply && retry_.expired() && Now() - sent < kSilence) {
+    // The read's time has cut this try short, so what stopped the earlier ones says more.
+    retry_.NoteSilence(Silence(node).message());
+    deferred_.push_back(std::move(share));
+    troubled_ = true;
+    co_return Status();
+  }
   if (!reply) co_return co_await Defer(share, Silence(node));
   if (!reply->ok()) co_return co_await Defer(share, reply->status());
   const pb::ReadResponse& response = (*reply)->message;

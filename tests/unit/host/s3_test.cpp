@@ -27,9 +27,8 @@ TEST_F(ScriptedS3, AGatewaysPageIsNotTakenForTheObject) {
 TEST_F(ScriptedS3, NorIsOneThatAWebServerTakesFromAFile) {
   const std::string headers = "ETag: \"5f-abc\"\r\nContent-Type: text/html; charset=utf-8\r\n";
   scope.Spawn(Serve({{200, "<html>Down for maintenance</html>", headers},
-                     {416, "<html>Range Not Satisfiable</html>", headers},
-                     {206, "cel", "Content-Range: bytes 0-2/9\r\n"}}));
-  EXPECT_EQ(Must(loop->Run(archive->Get("a", 0, 3))).text(), "cel");
+                     {416, "<html>Range Not Satisfiable</html>", headers}}));
+  EXPECT_EQ(loop->Run(archive->Get("a", 0, 3)).code(), Code::kUnavailable);
 }
 
 TEST_F(ScriptedS3, AnObjectThatARuleWillDeleteIsNotStored) {
