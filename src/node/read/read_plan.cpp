@@ -2,6 +2,7 @@
 
 #include "grid/points.h"
 #include "log/edits.h"
+#include "log/encoding.h"
 #include "node/archive/archive_names.h"
 #include "tiers/common/stored.h"
 

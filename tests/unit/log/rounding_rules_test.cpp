@@ -1,6 +1,7 @@
 #include "log/rounding_rules.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "log/prepared.h"
 #include "unit/log/test_log.h"
@@ -95,6 +96,12 @@ TEST_P(RoundingRules, AWriteMustHaveSparedTheMarkers) {
 TEST_P(RoundingRules, AnOldTicketMayNotCommitWithANewMarker) {
   EXPECT_EQ(CommitTicket(Rounding(), "missing_value", "1e20").code(), Verdict());
   EXPECT_EQ(CommitTicket(Rounding(), "long_name", R"("sea")").message(), "");
+}
+
+// Expected to fail. See the README's known issues.
+TEST_P(RoundingRules, AnOldTicketMayNotFollowANewMarker) {
+  ASSERT_TRUE(Set(rounded, "missing_value", "1e20").ok());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(CommitTicket(Rounding(), "long_name", "1").ok()), "Commit");
 }
 
 TEST_P(RoundingRules, ATicketThatSparedAMarkerMayCommitWithIt) {
