@@ -103,6 +103,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 
 - [Installing without root, on RHEL 8](installing.md)
 - [Halving the build](build.md)
+- [A quicker check](quicker-ci.md)
 - [Making the code smaller](smaller.md)
 - [Switches that are off by default](switches.md)
 
@@ -110,6 +111,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 
 - [Simulating the shipped code, and judging it from outside](simulation.md)
 - [The stateful test of a dataset's rules](stateful-test.md)
+- [A model of the declared rules](stateful-declarations.md)
 - [The independent check](independent-check.md)
 - [A newcomer's review](new-user.md)
 - [The baseline](baseline.md)

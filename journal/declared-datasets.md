@@ -46,3 +46,18 @@ The conversion reads no cells. Three things in the first plan would have freed s
 [The stateful test](stateful-declarations.md) was written from the six rules by a model that had not written the code. Its first run found four losses in the new
 rules, all where parts come, go or move. The worst was my own shortcut from level 4, "late arrays do not hold a window back unless all are late", which is wrong once a window
 spans several runs.
+
+A second tester, also a model, used files, xarray and the command line, and reported 17 finds, five of them losses.
+
+- Members that share the ensemble's `time` were one run, so one that started later was late and nothing waited for it. Lateness now goes by the member (`Cover::PacesOf`).
+- `mode="w"` on a member forgot its `retain(None)`. Times that the group named as a coordinate after `retain` stayed under the window. Both are fixed.
+- `--dry-run` had its own copy of the window's rule, and was wrong within an hour of the rule's first fix. It now puts a copy of the catalog through the log's code
+  (`client/catalog/freeing.cpp`), so it also serves `set-members`, `set-cycles` and `finish`.
+- Two follow from the rules, and the manual says so. A dataset with no `time` of its own joins the run that it is stored in, also from a file. And whatever a
+  cycle has in its own run counts as its forecast, inputs too. No rule can tell these from a nest and a forecast without guessing.
+- A run of 0.4.0's manual whose nest has its own `time`, and is written by index, no longer covers the nest, with no error. The same bytes are a climatology in a run, so the changelog names it.
+
+## The scripts of the old bugs
+
+Seven of the nine scripts that showed the guesses needed `set_members` or `set_cycles`, and pass with those calls added. The script of the stale expiry no longer
+reaches its race, since the deletion is in the finishing commit. The project's test holds that commit back as a ticket instead.

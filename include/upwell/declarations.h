@@ -52,7 +52,4 @@ std::vector<std::string> MembersOf(const Listing& listing);
 // Oldest first.
 std::vector<CycleInfo> CyclesOf(const Listing& listing);
 
-// The names of those that are deleted if the group keeps that many. They are given oldest first.
-std::vector<std::string> ExpiredCycles(const std::vector<CycleInfo>& cycles, std::int64_t kept);
-
 }  // namespace upwell

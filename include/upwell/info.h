@@ -84,6 +84,13 @@ struct Listing {
   std::string reference = {};
 };
 
+// An array or a group that is deleted or, with `steps`, what an array drops.
+struct Freed {
+  std::string name;
+  std::string dim = {};
+  std::optional<Range> steps = {};
+};
+
 struct SnapshotInfo {
   std::string name;
   std::uint64_t version = 0;

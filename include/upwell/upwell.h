@@ -195,6 +195,11 @@ class Cluster {
   // Gives a transaction with one `edit::RetainCycles`, unless the log would refuse that.
   Result<Transaction> PlanRetainCycles(const std::string& group, std::int64_t cycles) const;
 
+  // What these edits of the array or group `name` would free if they were committed now, as far as
+  // the caller may list it. Fails where the log would refuse them, except for lack of rights.
+  Result<std::vector<Freed>> WouldFree(const std::string& name,
+                                       const std::vector<Edit>& edits) const;
+
   // Syncs the transaction's cells on the nodes, shows nothing, and gives a ticket. Any process with
   // the same credentials can commit it, once, within the cluster's `write_window`. Otherwise the
   // cells are freed. Boxes may reach into steps that the commit will add.

@@ -83,7 +83,7 @@ def only_dim(group: Contents, *, published: bool) -> str | None:
 
 def published_runs(root: Contents) -> dict[str, dict[str, _native.GroupSteps]]:
     """The runs whose published steps each group shows, by relative path and dimension. Groups that
-    share a run get the same, or they would not open as a tree."""
+    share a run, or are its members, get the same, or they would not open as a tree."""
     known: dict[str, str | None] = {}
     dims: dict[str, set[str]] = {}
     for path, group in root.walk():
@@ -94,7 +94,12 @@ def published_runs(root: Contents) -> dict[str, dict[str, _native.GroupSteps]]:
     for dim in {dim for own in dims.values() for dim in own}:
         runs = runs_along(root, dim)
         judged = {run.name for path, run in runs.items() if dim in dims[path] and run.has_steps}
-        for path, run in runs.items():
-            if run.name in judged:
-                found[path][dim] = run
+        for path, group in root.walk():
+            if dim in found[path] or path not in runs or runs[path].name not in judged:
+                continue
+            found[path][dim] = runs[path]
+            if runs[path].name == group.name:  # Its members' times must line up with its own.
+                whole = _native.GroupSteps.along(group.listing(), dim)
+                for info in whole.arrays:
+                    found[parent_of(root.path_of(info))][dim] = whole
     return found

@@ -194,8 +194,9 @@ def group_attributes(
     schema: Schema, steps: str | None = None, order: str | None = None
 ) -> dict[str, dict[str, str]]:
     """What each group stores, by path. One that has the dimension declares it: that of `steps`, or
-    else the only unlimited one, or else that of `order`."""
-    steps = steps or schema.only_unlimited()
+    else the only unlimited one, unless `order` names another."""
+    if not steps and order in (None, unlimited := schema.only_unlimited()):
+        steps = unlimited
     sizes, held = schema.sizes(), _held_dims(schema, steps or order or "time")
     names: dict[str, list[str]] = {path: [] for path in sizes}
     for path in schema.variables:

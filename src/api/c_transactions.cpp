@@ -120,7 +120,7 @@ Status Append(Collected& to, const upwell_group& group, std::int64_t step, doubl
   const ArrayInfo* coordinate = steps.coordinate();
   if (coordinate == nullptr) {
     return Error(Code::kInvalidArgument, "create the array '{0}/{1}', along '{1}', for the times",
-                 group.name, steps.dim());
+                 steps.name(), steps.dim());
   }
   UPWELL_LET(cell, CellOf(coordinate->spec, time));
   const auto is_another_time = [&](const ArrayInfo& array) {

@@ -2,8 +2,10 @@
 #include <algorithm>
 #include <regex>
 
+#include "api/cluster_state.h"
 #include "api/dropping.h"
 #include "base/status.h"
+#include "client/catalog/freeing.h"
 #include "log/catalog_rules.h"
 #include "log/cover.h"
 #include "log/declarations.h"
@@ -58,6 +60,11 @@ Result<GroupSteps> Cluster::StepsOf(const std::string& group, const std::string&
   if (dim.empty() && steps->reference_.empty())
     steps->dim_is_declared_ = OrdersByTime(*this, steps->ordered_.front().spec);
   return steps;
+}
+
+Result<std::vector<Freed>> Cluster::WouldFree(const std::string& name,
+                                              const std::vector<Edit>& edits) const {
+  return state_->Run(upwell::WouldFree, name, edits);
 }
 
 Result<Transaction> Cluster::PlanRetain(const std::string& name, const std::string& dim,

@@ -98,7 +98,7 @@ Task<Status> RestoreWith(HostRuntime& runtime, Client& client, const Arguments& 
   fmt::print("Restored '{}' as of the backup's version {}: {}.\n", Printable(new_name),
              Raw(restored.version), summary(restored));
   if (new_name.find('/') != std::string::npos)
-    fmt::print("No group above it expires it, until you run `upwell retain` there again.\n");
+    fmt::print("No group above it expires it. Delete it when you no longer need it.\n");
   co_return Status();
 }
 

@@ -1,9 +1,9 @@
 // set-steps, set-members, set-cycles and finish, with which a group says what its calls cover.
 #include "base/status.h"
 #include "cli/commands.h"
+#include "cli/freeing.h"
 #include "cli/target.h"
 #include "config/quantity.h"
-#include "log/catalog_rules.h"
 
 namespace upwell {
 namespace {
@@ -13,24 +13,15 @@ Result<Listing> ListNamed(const Cluster& cluster, const Arguments& arguments) {
   return cluster.List(arguments.at("name"), nullptr, 0);
 }
 
-// Says which of the group's children the edit has deleted.
-Status CommitAndCompare(const Cluster& cluster, const std::string& group, Edit edit) {
-  const auto before = cluster.List(group, nullptr, 1);
-  UPWELL_TRY(cluster.Commit({.edits = {std::move(edit)}}));
-  const auto after = cluster.List(group, nullptr, 1);
-  if (!before.ok() || !after.ok()) return {};  // It has committed, whatever the caller may list.
-  std::set<std::string> gone;
-  for (const auto& [name, attributes] : before->groups) gone.insert(name);
-  for (const ArrayInfo& array : before->arrays) gone.insert(array.spec.name);
-  for (const auto& [name, attributes] : after->groups) gone.erase(name);
-  for (const ArrayInfo& array : after->arrays) gone.erase(array.spec.name);
-  for (const std::string& name : gone) fmt::print("Freed all of {:?}\n", name);
+Status Declare(const Cluster& cluster, const Arguments& arguments, Edit edit) {
+  UPWELL_LET(frees, CommitAndTell(cluster, arguments, Transaction{.edits = {std::move(edit)}}));
+  if (!frees && arguments.contains("dry_run")) fmt::print("Nothing would be freed.\n");
   return {};
 }
 
 Status SetSteps(const Cluster& cluster, const Arguments& arguments) {
   UPWELL_LET(group, ListNamed(cluster, arguments));
-  return cluster.Commit({.edits = {edit::SetSteps{group.reference, arguments.at("dim")}}});
+  return Declare(cluster, arguments, edit::SetSteps{group.reference, arguments.at("dim")});
 }
 
 Status SetMembers(const Cluster& cluster, const Arguments& arguments) {
@@ -38,7 +29,8 @@ Status SetMembers(const Cluster& cluster, const Arguments& arguments) {
   if (patterns.empty() != arguments.contains("none"))
     return Error(Code::kInvalidArgument, "give either --members or --none");
   UPWELL_LET(group, ListNamed(cluster, arguments));
-  UPWELL_TRY(cluster.Commit({.edits = {edit::SetMembers{group.reference, patterns}}}));
+  UPWELL_TRY(Declare(cluster, arguments, edit::SetMembers{group.reference, patterns}));
+  if (arguments.contains("dry_run")) return {};
   if (const auto listing = cluster.List(group.reference); listing.ok()) {
     const std::vector<std::string> members = MembersOf(*listing);
     for (const std::string& member : members) fmt::print("{}\n", member);
@@ -58,12 +50,12 @@ Status SetCycles(const Cluster& cluster, const Arguments& arguments) {
     *count = given;
   }
   UPWELL_LET(group, ListNamed(cluster, arguments));
-  return CommitAndCompare(cluster, group.reference, edit::SetCycles{group.reference, rule});
+  return Declare(cluster, arguments, edit::SetCycles{group.reference, rule});
 }
 
 Status Finish(const Cluster& cluster, const Arguments& arguments) {
   UPWELL_LET(cycle, ListNamed(cluster, arguments));
-  return CommitAndCompare(cluster, ParentOf(cycle.name), edit::Finish{cycle.reference});
+  return Declare(cluster, arguments, edit::Finish{cycle.reference});
 }
 
 }  // namespace
@@ -79,7 +71,8 @@ std::vector<Command> DeclareCommands() {
           "upwell set-members ensemble --members 'm*' --members control",
           {group,
            {"--members", "A path below it, with *, ? or [0-9]. Repeat for more", Option::kRepeated},
-           {"--none", "It has no members from now on", Option::kFlag}},
+           {"--none", "It has no members from now on", Option::kFlag},
+           DryRunOption()},
           SetMembers),
       ClusterCommand(
           "set-cycles", "Say which children of a group are cycles, and when one is finished",
@@ -89,11 +82,12 @@ std::vector<Command> DeclareCommands() {
            {"--steps", "A cycle that has published so many is finished (only `finish` does that)"},
            {"--members", "A pattern for each cycle's members. Repeat for more", Option::kRepeated},
            {"--count", "How many members a cycle has"},
-           {"--none", "It has no cycles from now on, and keeps all", Option::kFlag}},
+           {"--none", "It has no cycles from now on, and keeps all", Option::kFlag},
+           DryRunOption()},
           SetCycles),
       ClusterCommand("finish", "Say that a cycle is whole, so that older ones may expire",
-                     "upwell finish forecast/2027-01-06", {{"NAME", "A cycle", Option::kRequired}},
-                     Finish)};
+                     "upwell finish forecast/2027-01-06",
+                     {{"NAME", "A cycle", Option::kRequired}, DryRunOption()}, Finish)};
 }
 
 }  // namespace upwell

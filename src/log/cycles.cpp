@@ -122,13 +122,20 @@ bool HasAllSteps(const Catalog& catalog, const std::string& cycle, const CycleRu
     return rule.count == 0 && has_steps({catalog.Find(*array)});
   const CatalogTree tree(catalog);
   Cover cover(tree);
+  const std::vector<std::string> counted = cover.CycleMembersOf(cycle);
+  // Each member's last step comes here, and only the last member's need read the labels.
+  const auto may_be_done = [&](const std::string& member) {
+    return !catalog.ForEachBelow(member, nullptr, std::nullopt, [&](const NamedEntry& entry) {
+      return !entry.array || !IsVariableOfGroup(*entry.array) || !has_steps({entry.array});
+    });
+  };
+  if (std::ranges::count_if(counted, may_be_done) < rule.count) return false;
   std::map<std::string, Variables> deciding = DecidingVariables(catalog, cycle, cover);
   // Coordinates may be stored ahead of the run.
   std::erase_if(deciding, [&](const auto& one) { return AreAllLabels(catalog, one.second); });
   const auto is_done = [&](const std::string& group) {
     return deciding.contains(group) && has_steps(deciding.at(group));
   };
-  const std::vector<std::string> counted = cover.CycleMembersOf(cycle);
   if (deciding.contains("") ? !is_done("") : rule.count == 0) return false;
   const auto holds_up = [&](const std::string& member) {
     return !std::ranges::binary_search(counted, member) && deciding.contains(member) &&
@@ -177,6 +184,21 @@ void AddCycle(const std::string& name, const Attributes& attributes, const Cycle
 
 void SortOldestFirst(std::vector<CycleInfo>& cycles) {
   std::ranges::sort(cycles, {}, [](const CycleInfo& one) { return std::tie(one.order, one.name); });
+}
+
+std::vector<std::string> OlderThanKept(const std::vector<CycleInfo>& cycles, std::int64_t kept) {
+  // "run7" and "run07" are as old as each other, and count once.
+  std::set<std::vector<std::int64_t>> finished;
+  for (const CycleInfo& cycle : cycles) {
+    if (cycle.finished && !cycle.restored) finished.insert(cycle.order);
+  }
+  std::vector<std::string> expired;
+  if (kept <= 0 || std::ssize(finished) < kept) return expired;
+  const std::vector<std::int64_t>& oldest_kept = *std::prev(finished.end(), kept);
+  for (const CycleInfo& cycle : cycles) {
+    if (cycle.order < oldest_kept) expired.push_back(cycle.name);
+  }
+  return expired;
 }
 
 bool HoldsRestored(const Catalog& catalog, const std::string& cycle) {
@@ -253,7 +275,7 @@ std::vector<std::string> ExpiredCyclesOf(const Catalog& catalog, const std::stri
   for (const std::string& child : ChildrenOf(catalog, group))
     AddCycle(child, AttributesOfChild(catalog, child), *declared.cycles, cycles);
   SortOldestFirst(cycles);
-  std::vector<std::string> expired = ExpiredCycles(cycles, declared.retained_cycles);
+  std::vector<std::string> expired = OlderThanKept(cycles, declared.retained_cycles);
   for (std::string& name : expired) name = fmt::format("{}/{}", group, name);
   std::erase_if(expired, [&](const std::string& cycle) { return HoldsRestored(catalog, cycle); });
   return expired;
@@ -277,21 +299,6 @@ std::vector<CycleInfo> CyclesOf(const Listing& listing) {
   for (CycleInfo& cycle : cycles) cycle.spared = spared.contains(cycle.name);
   SortOldestFirst(cycles);
   return cycles;
-}
-
-std::vector<std::string> ExpiredCycles(const std::vector<CycleInfo>& cycles, std::int64_t kept) {
-  // "run7" and "run07" are as old as each other, and count once.
-  std::set<std::vector<std::int64_t>> finished;
-  for (const CycleInfo& cycle : cycles) {
-    if (cycle.finished && !cycle.restored) finished.insert(cycle.order);
-  }
-  std::vector<std::string> expired;
-  if (kept <= 0 || std::ssize(finished) < kept) return expired;
-  const std::vector<std::int64_t>& oldest_kept = *std::prev(finished.end(), kept);
-  for (const CycleInfo& cycle : cycles) {
-    if (cycle.order < oldest_kept && !cycle.spared) expired.push_back(cycle.name);
-  }
-  return expired;
 }
 
 }  // namespace upwell

@@ -248,7 +248,7 @@ Status AssignWindows(CatalogDraft& draft, const std::set<std::string>& retaining
                      const std::set<std::string>& regrouped) {
   PassOnGroupWindows(draft);
   WindowAssigner assigner(draft);
-  std::set<std::string> relabelled;
+  std::set<std::string> relabelled = draft.edited_groups();
   for (const auto& array : draft.EditedArrays()) {
     const bool is_newcomer = draft.IsNewcomer(*array);
     if (is_newcomer) UPWELL_TRY(assigner.Admit(*array));
@@ -268,7 +268,8 @@ Status AssignWindows(CatalogDraft& draft, const std::set<std::string>& retaining
       UPWELL_TRY(assigner.Renew(*array, id, declared));
   }
   for (const std::string& group : relabelled) {
-    if (!WindowGroupOf(draft.now(), group + "/").empty()) UPWELL_TRY(assigner.SpareLabelsIn(group));
+    if (draft.now().groups.contains(group) && !WindowGroupOf(draft.now(), group + "/").empty())
+      UPWELL_TRY(assigner.SpareLabelsIn(group));
   }
   return {};
 }
@@ -283,15 +284,19 @@ std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,
     const std::string* group = catalog.group_names().Get(array->window_group);
     if (array->window_group == 0) {
       AddFirstKept(catalog, {array}, /*are_shared=*/false, first_kept);
-    } else if (group != nullptr && seen.emplace(array->window_group, array->spec.order).second &&
-               !AwaitsMembers(catalog, *group) &&
-               !LacksMembers(catalog, *group, array->spec.order)) {
+    } else if (group != nullptr && seen.emplace(array->window_group, array->spec.order).second) {
       Arrays sharing = Below(catalog, *group).arrays;
       std::erase_if(sharing, [&](const auto& other) {
         return other->retained_steps == 0 || other->window_group != array->window_group ||
                other->spec.order != array->spec.order;
       });
-      AddFirstKept(catalog, sharing, /*are_shared=*/true, first_kept);
+      // Most publishes of an ensemble move nothing, and need not read its labels.
+      std::map<ArrayId, std::int64_t> moves;
+      AddFirstKept(catalog, sharing, /*are_shared=*/true, moves);
+      if (!moves.empty() && !AwaitsMembers(catalog, *group) &&
+          !LacksMembers(catalog, *group, array->spec.order)) {
+        first_kept.merge(moves);
+      }
     }
   }
   return first_kept;

@@ -61,7 +61,7 @@ def test_only_finished_cycles_count(cluster):
     cycles = info(cluster, "fc")["cycles"]
     assert (cycles["finished"], cycles["unfinished"]) == (["run9"], ["run10"])
     assert "no cycle" in refusal(cluster, "finish", "fc/run_mean")
-    assert cluster.run("finish", "fc/run10").stdout == 'Freed all of "fc/run9"\n'
+    assert cluster.run("finish", "fc/run10").stdout.startswith('Freed all of "fc/run9"\n')
     assert sorted(store["fc"]) == ["run10", "run_mean"]
 
 
@@ -104,3 +104,35 @@ def test_a_window_may_be_set_before_its_members_come(cluster):
     cluster.run("retain", "ens", "--steps", "1")
     new_run(store, "ens/m0", 3)
     assert store["ens/m0/sst"].dropped == [range(2)]
+
+
+@pytest.mark.parametrize(
+    ("words", "frees"),
+    [
+        (("retain", "late", "--steps", "2"), True),
+        (("retain", "fc/run1", "--steps", "1"), False),
+        (("set-members", "ens", "--members", "fast"), True),
+        (("set-cycles", "days", "%n", "--steps", "1"), True),
+        (("finish", "days/2"), True),
+    ],
+)
+def test_a_dry_run_goes_by_the_rules_of_the_log(cluster, words, frees):
+    store = cluster.connect()
+    runs = {"late": 1, "fc/run1/m0": 4, "ens/fast": 4, "ens/slow": 1, "days/1": 4, "days/2": 1}
+    for name, published in runs.items():
+        new_run(store, name, published)
+    store.create_array("late/ice", (4, 2), "f4", dims=("time", "x")).publish(3)
+    store.delete("late/sst")
+    store["fc"].set_cycles("run%n", members="m*", count=2)
+    store["ens"].set_members("*")
+    store["ens"].retain(1)
+    store["ens/fast/sst"].add_layout((4, 1))
+    store["days"].set_cycles("%n", steps=4)
+    store["days"].retain_cycles(1)
+
+    def state():
+        return {name: store[name].dropped for name in store.list()}
+
+    before, dry = state(), cluster.run(*words, "--dry-run").stdout
+    assert ("Would free" in dry, state()) == (frees, before)
+    assert ("Freed" in cluster.run(*words).stdout, state() != before) == (frees, frees)

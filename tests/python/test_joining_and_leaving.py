@@ -179,3 +179,30 @@ def test_a_cycle_is_judged_again_when_published_variables_move_in(store, name):
     assert cycle.finished
     forecast.rename("inputs/wind", "run1/wind")  # Its steps now run along time, and m0 has none.
     assert (cycle.latest(), cycle.finished) == (None, False)
+
+
+def test_a_tree_whose_member_nest_lags_opens_at_the_steps_that_both_have(store, name):
+    for path in (name, f"{name}/nest"):
+        upwell.to_upwell(hours(2), store.url(path))
+    run = store[name]
+    run.set_members("nest")
+    run["nest"].unpublish(1)
+    tree = xr.open_datatree(run, published=True)
+    assert (tree.sizes["time"], tree["nest"].sizes["time"], run.latest()) == (1, 1, 0)
+
+
+def test_an_order_that_is_asked_for_beats_a_files_unlimited_dimension(store, name):
+    data = hours(3).expand_dims(member=2)
+    data.encoding["unlimited_dims"] = {"member"}
+    upwell.to_upwell(data, store.url(name), order="time")
+    assert (store[name].steps, store[name].latest()) == ("time", 2)
+
+
+def test_times_that_the_group_names_later_leave_its_window(store, name):
+    run, units = store.create_group(name), {"units": "hours since 2027-01-06"}
+    run.create_array("sst", (4, 2), "f4", dims=("time", "x"))
+    run.retain(1)
+    run.create_array("seen_at", (4, 2), "f8", dims=("time", "x"), attrs=units)
+    run.attrs["coordinates"] = "seen_at"
+    run.publish(3)
+    assert (run["sst"].dropped, run["seen_at"].dropped) == ([range(3)], [])
