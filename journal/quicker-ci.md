@@ -52,6 +52,7 @@ By hand, a finding planted in a header, one in a source, and the removal of a `N
 
 **The disk limits the clusters.** Each takes 0.4 GB for etcd's preallocated logs. My first run filled a shared disk,
 so there are 12 workers for `pytest` and four such steps at once. A disk in memory would have tested other code.
+Finished tests also left 20 GB of those logs in one run of `pytest`, so each test's folder now loses them at its end.
 
 ## What was rejected
 

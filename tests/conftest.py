@@ -1,6 +1,9 @@
 """The environment of each test and of all that it starts. It is away from AWS and users' keys."""
 
 import os
+import shutil
+
+import pytest
 
 NOWHERE = "http://127.0.0.1:1"
 
@@ -16,3 +19,12 @@ os.environ.update(
 
 # Or each process that imports NumPy spins on all cores at first: 2.4 processor-seconds on 32.
 os.environ["OPENBLAS_THREAD_TIMEOUT"] = "4"
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    """Afterwards it loses etcd's preallocated logs, or a run would leave 20 GB of them."""
+    yield tmp_path
+    for folder, _, _ in os.walk(tmp_path):
+        if folder.endswith("/member/wal"):
+            shutil.rmtree(folder, ignore_errors=True)
