@@ -36,31 +36,36 @@ So it could mend only small arrays that do not grow, in one version of Zarr.
 
 An address now gives each cell one value for good. OPeNDAP has the same rule, since a tool's read is many requests there too. The hard
 part is the plain address, which names no version. A first write must not end it, or no dataset would have one. But a client that
-got fill before that write and cells after it has a torn read too. These options were weighed, and only the last was built.
+got fill before that write and cells after it has a torn read too. These options were weighed. The fifth was built first, and the third replaced it.
 
 | Option | Verdict |
 | --- | --- |
 | Only addresses with a version | Every program would break, though most cells are written once. |
 | Any overwrite ends the address, and unwritten cells are fill | It tears at a first write. |
-| The first reader binds the address, by a record in the log | Sparse arrays would keep their plain address. But readers would write to the log, one reader would end the address for others, and a chunk's request does not say which group to bind. |
+| **The server tells the log which steps it gives out, and a write to one ends the address** | Chosen. It was first rejected, since readers write to the log, and one reader can end the address for others. |
 | Compare each chunk's own version with the address | The plain address has none, and an append to a chunk of several steps would end it. |
-| **The log notes which steps are complete, and when one was last written** | Chosen. An address gives only complete steps, and a write to one ends it. |
+| The log counts cells, an address gives only complete steps, and a write to one ends it | Built and removed. |
 
-"Complete" is only a promise to note later writes, so a wrong guess costs an address and never a right answer. The log counts cells, so
-tiles may come in any order. The first version kept one count of leading steps, and refused an array of which only step 7 was written. It now
-keeps up to eight runs. Steps that are not complete need `/exactly/VERSION`, which any write within the shape ends. One kind of address
-for both would tear: it would give fill for a step, and later its cells once the step had become complete.
+**Why counting failed.** We guessed that data at rest has each cell written once. A model that tested it as a user found plain uses that got 410 for good: a
+grid mapping that nobody writes, the earlier steps of a late variable, and ranks that each write the same time. Tiles of land and a correction made before any read
+are of the same kind. No rule on writes alone can mend these. An array with a tile that is never written looks just like one whose last tile is late, and only a read
+tells whether the late tile would tear anything. Counting also cost every array: each part of a write copied the array's marks three times.
 
-Published steps have a mark of their own, so a model may correct a step until it publishes it. A write after a withdrawal counts from
-that withdrawal, so an address taken after a restart outlasts the steps that follow. The server checks before a read that the steps are
-complete, and after it that none was written. It refuses a version that is still to come, which no write could pass.
+**What is built.** Before the server gives out steps that the log does not list as served, it commits `edit::NoteServed`. A later change to one of them raises the array's
+`changed_at`, which the server checks after each read, and empties the list, so the next address lasts until somebody has read through it. A client of an ended address notes nothing.
+The server refuses a version that is still to come, which no write could pass. `/published` has a list of its own, so a reader of unpublished steps does not end it. A write
+after a withdrawal counts from that withdrawal, so an address taken after a restart outlasts the steps that follow.
 
-**Cost.** The log sees no cells, so rewriting equal values ends an address. An append under times that were stored ahead does that to the
-coordinate. Each array that is written has one more entry in the state, and each write updates it. That was not timed.
+Noting only what is read would let a client get one variable from before an overwrite and another from after it, since a chunk's request does not say which group was opened. So an opening
+notes the written steps of all its variables, and a commit that ends one array's address ends that of every array that it overwrites. One gap is left: of two variables whose step was unwritten or
+unpublished at the opening, and that are then written by separate commits, a client may get the first from before and the second from after.
+
+**Cost.** The log sees no cells, so rewriting equal values ends an address. An append from C or Fortran therefore does not write a time again that was stored ahead. A part of a write costs two lookups,
+and a record copies an array's marks once if it changes them. The first opening or read of new steps waits for one commit for each 100 arrays. None of this was timed.
 A recovery that loses writes is not noted.
 
 **Tests.** `tests/python/test_served_versions.py` has random writes, appends and restarts, and reads every address that it has ever been given.
-Older tests that read overwritten or unwritten cells now ask `/current` first. So do the readers of the fault campaigns, for which a refusal
+Older tests that read cells which were served and then overwritten now ask `/current` first. So do the readers of the fault campaigns, for which a refusal
 is an error unless the address has moved on.
 
 ## GDAL showed fill when it reaches no server

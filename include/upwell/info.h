@@ -26,18 +26,19 @@ struct LayoutInfo {
   std::string trouble;            // Why some steps cannot be copied, if that is so.
 };
 
-// The versions at which an array's cells last changed, or zero. Cells that a commit writes as it
-// adds them to the shape have not changed.
+// What one kind of address of `upwell serve` has given out of an array. See `edit::NoteServed`.
+struct ServedInfo {
+  std::vector<Range> steps;  // A change to any of these raises `changed_at`, and empties the list.
+  // The version at which a served step last changed, or zero. Steps leave the list when they are
+  // withdrawn, and a change to one of those counts from `withdrawn_at`.
+  std::uint64_t changed_at = 0;
+  std::uint64_t withdrawn_at = 0;  // Zero again after such a change.
+};
+
 struct WriteInfo {
   std::uint64_t as_of = 0;  // The cluster's version when it was listed.
-  // Steps are complete for good once as many cells have been written as they hold. Published
-  // steps count as complete too, though they may not be listed here.
-  std::vector<Range> complete;
-  std::uint64_t changed_at = 0;           // Of any cell.
-  std::uint64_t complete_changed_at = 0;  // Of a cell in a complete step.
-  // Of a cell in a published step. A write after a withdrawal counts from `withdrawn_at`.
-  std::uint64_t published_changed_at = 0;
-  std::uint64_t withdrawn_at = 0;  // When a published step was last withdrawn.
+  ServedInfo newest;
+  ServedInfo published;
 };
 
 struct ArrayInfo {

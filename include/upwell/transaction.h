@@ -155,6 +155,14 @@ struct Attach {
   std::int64_t stop = 0;
   std::string encoded;
 };
+// Made by `upwell serve` before it gives out steps start..stop-1, so that `ArrayInfo::writes` tells
+// when one of them changes. It changes no array, and takes only the right to read.
+struct NoteServed {
+  std::uint64_t array = 0;
+  std::int64_t start = 0;
+  std::int64_t stop = 0;
+  bool as_published = false;
+};
 
 }  // namespace edit
 
@@ -163,7 +171,7 @@ using Edit =
                  edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish, edit::Unpublish,
                  edit::Retain, edit::Watch, edit::ExpectUnwritten, edit::ExpectShape, edit::Attach,
                  edit::Take, edit::RetainGroup, edit::SetSteps, edit::SetMembers, edit::SetCycles,
-                 edit::RetainCycles, edit::Finish, edit::Clear>;
+                 edit::RetainCycles, edit::Finish, edit::Clear, edit::NoteServed>;
 
 struct BoxWrite {
   std::uint64_t array = 0;

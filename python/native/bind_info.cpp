@@ -46,13 +46,15 @@ void BindInfo(nb::module_& module) {
       .def_ro("steps_behind", &LayoutInfo::steps_behind)
       .def_ro("trouble", &LayoutInfo::trouble);
 
+  nb::class_<ServedInfo>(module, "ServedInfo")
+      .def_ro("steps", &ServedInfo::steps)
+      .def_ro("changed_at", &ServedInfo::changed_at)
+      .def_ro("withdrawn_at", &ServedInfo::withdrawn_at);
+
   nb::class_<WriteInfo>(module, "WriteInfo")
       .def_ro("as_of", &WriteInfo::as_of)
-      .def_ro("complete", &WriteInfo::complete)
-      .def_ro("changed_at", &WriteInfo::changed_at)
-      .def_ro("complete_changed_at", &WriteInfo::complete_changed_at)
-      .def_ro("published_changed_at", &WriteInfo::published_changed_at)
-      .def_ro("withdrawn_at", &WriteInfo::withdrawn_at);
+      .def_ro("newest", &WriteInfo::newest)
+      .def_ro("published", &WriteInfo::published);
 
   nb::class_<ArrayInfo>(module, "ArrayInfo")
       .def_ro("id", &ArrayInfo::id)

@@ -86,6 +86,10 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
     case pb::Edit::kReleaseSnapshot:
       return CheckRelease(rights, catalog, edit.release_snapshot().name(),
                           edit.release_snapshot().key());
+    case pb::Edit::kNoteServed: {
+      const auto array = catalog.Find(ArrayId{edit.note_served().array()});
+      return array ? rights.CheckReadFound(array->spec.name) : Status();
+    }
     case pb::Edit::kExpectShape:
       return {};
     case pb::Edit::kClaimSteps:

@@ -116,7 +116,7 @@ Status LogState::CheckOpen() const {
 Status LogState::CheckOpenFor(const pb::Change& change) const {
   const auto serves_reads = [this](const pb::Edit& edit) {
     if (edit.has_take_snapshot()) return !edit.take_snapshot().lasting();
-    if (!edit.has_release_snapshot()) return false;
+    if (!edit.has_release_snapshot()) return edit.has_note_served();
     const auto* snapshot = catalog->snapshots.Get(edit.release_snapshot().name());
     return snapshot == nullptr || !(*snapshot)->lasting;
   };

@@ -2,107 +2,162 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+
+#include "base/limits.h"
+#include "log/step_rules.h"
 
 namespace upwell {
 namespace {
 
-// Further steps wait to be complete until all before them are, since a run is never forgotten.
-constexpr std::size_t kMaxCompleteRuns = 8;
+using View = pb::WriteMarks::View;
+using Runs = google::protobuf::RepeatedField<std::int64_t>;
+
+// Past this, the earliest runs are joined. To take more steps for served can only end an address.
+constexpr std::size_t kMaxRuns = 16;
+constexpr Range kAllSteps{0, kMaxExtent};
+constexpr std::array kViews = {false, true};  // Whether it is that of published steps.
 
 // A packed array is served unpacked, so these decide the values of its cells.
 constexpr std::array kUnpackingKeys = {"scale_factor",  "add_offset", "_Unsigned", "_FillValue",
                                        "missing_value", "valid_min",  "valid_max", "valid_range"};
 
-std::int64_t LengthInSteps(const ArrayEntry& array) {
-  return array.spec.shape[array.layout->order_dim];
+RangeSet SetOf(const Runs& runs) {
+  RangeSet steps;
+  for (int i = 1; i < runs.size(); i += 2) steps.Add(runs[i - 1], runs[i]);
+  return steps;
 }
 
-// `array` is its entry before the record.
-template <typename Change>
-void ChangeMarks(LogState& state, const ArrayEntry& array, Change change) {
-  if (state.level < Level::kRelease05 || array.original != ArrayId{}) return;
-  pb::WriteMarks marks = WriteMarksOf(state.write_marks, array);
-  change(marks);
-  state.write_marks.Set(array.id(), std::move(marks));
-}
-
-void Complete(pb::WriteMarks& marks, std::int64_t start, std::int64_t stop) {
-  RangeSet complete = CompleteSteps(marks);
-  complete.Add(start, stop);
-  marks.clear_complete();
-  for (const auto& [first, end] : complete.runs()) {
-    marks.add_complete(first);
-    marks.add_complete(end);
+void Store(RangeSet steps, Runs& runs) {
+  while (steps.runs().size() > kMaxRuns)
+    steps.Add(steps.runs().begin()->second, std::next(steps.runs().begin())->first);
+  runs.Clear();
+  for (const auto& [start, stop] : steps.runs()) {
+    runs.Add(start);
+    runs.Add(stop);
   }
 }
 
-void ChangeEveryCell(pb::WriteMarks& marks, Version version) {
-  marks.set_changed_at(Raw(version));
-  marks.set_complete_changed_at(Raw(version));
-  marks.set_published_changed_at(Raw(version));
+// Every part of every write to a served array comes here, so it builds no set.
+bool Touches(const Runs& runs, const Range& steps) {
+  const auto before = [&](std::int64_t end) {
+    return Range{steps.start, std::min(end, steps.stop), steps.step}.count();
+  };
+  for (int i = 1; i < runs.size(); i += 2) {
+    if (before(runs[i]) > before(runs[i - 1])) return true;
+  }
+  return false;
 }
+
+// Changes the marks for one record. It copies an array's marks at most once, and only if they
+// change.
+class Marker {
+ public:
+  explicit Marker(LogState& state) : state_(state) {}
+
+  void Serve(const ArrayEntry& array, const pb::ServedSteps& steps) {
+    View& view = Edit(array.id(), steps.as_published());
+    RangeSet served = SetOf(view.served());
+    served.Add(std::max<std::int64_t>(steps.start(), 0),
+               std::min(steps.stop(), array.spec.shape[array.layout->order_dim]));
+    Store(std::move(served), *view.mutable_served());
+  }
+
+  bool HasGiven(ArrayId id, bool as_published, const Range& steps) const {
+    const View& view = Find(id, as_published);
+    return Touches(view.served(), steps) || Touches(view.withdrawn(), steps);
+  }
+
+  // Gives whether that has ended all of the view's addresses.
+  bool Change(ArrayId id, bool as_published, const Range& steps) {
+    const View& view = Find(id, as_published);
+    if (Touches(view.served(), steps)) {
+      End(id, as_published);
+      return true;
+    }
+    if (Touches(view.withdrawn(), steps)) {  // Only addresses from before then have given them.
+      View& edited = Edit(id, as_published);
+      edited.set_changed_at(edited.withdrawn_at());
+      edited.clear_withdrawn();
+      edited.clear_withdrawn_at();
+    }
+    return false;
+  }
+
+  void Change(ArrayId id, const Range& steps) {
+    for (const bool as_published : kViews) Change(id, as_published, steps);
+  }
+
+  // The addresses that are left have given nothing yet.
+  void End(ArrayId id, bool as_published) {
+    View& view = Edit(id, as_published);
+    view.Clear();
+    view.set_changed_at(Raw(state_.version));
+  }
+
+  void Withdraw(ArrayId id, std::int64_t from) {
+    for (const bool as_published : kViews) {
+      if (!Touches(Find(id, as_published).served(), {from, kMaxExtent})) continue;
+      View& view = Edit(id, as_published);
+      RangeSet served = SetOf(view.served());
+      RangeSet withdrawn = SetOf(view.withdrawn());
+      for (const auto& [start, stop] : served.runs()) withdrawn.Add(std::max(start, from), stop);
+      served.Remove(from, kMaxExtent);
+      Store(std::move(served), *view.mutable_served());
+      Store(std::move(withdrawn), *view.mutable_withdrawn());
+      view.set_withdrawn_at(Raw(state_.version));
+    }
+  }
+
+  void Install() && {
+    for (auto& [id, marks] : edited_) state_.write_marks.Set(id, std::move(marks));
+  }
+
+ private:
+  const View& Find(ArrayId id, bool as_published) const {
+    const auto edited = edited_.find(id);
+    const pb::WriteMarks* marks =
+        edited != edited_.end() ? &edited->second : state_.write_marks.Get(id);
+    if (marks == nullptr) return View::default_instance();
+    return as_published ? marks->published() : marks->newest();
+  }
+
+  View& Edit(ArrayId id, bool as_published) {
+    const auto [place, is_new] = edited_.try_emplace(id);
+    pb::WriteMarks& marks = place->second;
+    if (is_new) {
+      if (const pb::WriteMarks* stored = state_.write_marks.Get(id)) marks = *stored;
+      marks.set_array(Raw(id));
+    }
+    return as_published ? *marks.mutable_published() : *marks.mutable_newest();
+  }
+
+  LogState& state_;
+  std::map<ArrayId, pb::WriteMarks> edited_;
+};
 
 // Nobody can have read cells that lay outside the shape, so an append changes none.
-void NoteOverwrite(pb::WriteMarks& marks, const ArrayEntry& before, const Box& box,
-                   Version version) {
-  for (int dim = 0; dim < before.layout->rank; ++dim) {
-    if (box[dim].start >= before.spec.shape[dim]) return;
+bool Overwrites(const Catalog& before, const CommittedWrite::Part& part) {
+  const auto* array = before.arrays.Get(part.array->id());
+  if (array == nullptr || part.box.cell_count() == 0) return false;
+  for (int dim = 0; dim < part.box.rank(); ++dim) {
+    if (part.box[dim].start >= (*array)->spec.shape[dim]) return false;
   }
-  const Range& steps = box[before.layout->order_dim];
-  const bool is_published = before.published.Touches(steps);
-  marks.set_changed_at(Raw(version));
-  if (is_published || CompleteSteps(marks).Touches(steps))
-    marks.set_complete_changed_at(Raw(version));
-  marks.set_published_changed_at(
-      std::max(marks.published_changed_at(), is_published ? Raw(version) : marks.withdrawn_at()));
+  return true;
 }
 
-std::int64_t CellsInStep(const Geometry& array) {
-  Box step;
-  for (int dim = 0; dim < array.layout->rank; ++dim)
-    step.push_back({0, dim == array.layout->order_dim ? 1 : array.shape[dim]});
-  return step.cell_count();
-}
-
-// Cells that are written twice only complete their steps early, and later writes are then noted.
-void CountCells(pb::WriteMarks& marks, const Geometry& array, const Box& box) {
-  const Range& steps = box[array.layout->order_dim];
-  const RangeSet complete = CompleteSteps(marks);
-  std::int64_t fresh = steps.count();
-  for (const auto& [start, stop] : complete.runs()) {
-    fresh -= Range{steps.start, std::min(stop, steps.stop), steps.step}.count() -
-             Range{steps.start, std::min(start, steps.stop), steps.step}.count();
+void NoteWrite(Marker& marker, bool as_published, const Catalog& before,
+               const CommittedWrite& write) {
+  const bool ends = std::ranges::any_of(write.parts, [&](const CommittedWrite::Part& part) {
+    const Range& steps = part.box[part.array->layout->order_dim];
+    return marker.HasGiven(part.array->id(), as_published, steps) && Overwrites(before, part) &&
+           marker.Change(part.array->id(), as_published, steps);
+  });
+  if (!ends) return;
+  // A client that has one array from before this commit must not get another from after it.
+  for (const CommittedWrite::Part& part : write.parts) {
+    if (Overwrites(before, part)) marker.End(part.array->id(), as_published);
   }
-  if (fresh == 0) return;
-  const std::int64_t stop = steps.start + (steps.count() - 1) * steps.step + 1;
-  const std::int64_t cells_in_each = box.cell_count() / steps.count();
-  const bool has_room = complete.runs().size() < kMaxCompleteRuns;
-  if (has_room && cells_in_each == CellsInStep(array) && stop - steps.start == steps.count()) {
-    Complete(marks, steps.start, stop);
-  } else {
-    const bool is_first = marks.begun_cells() == 0;
-    marks.set_begun_start(is_first ? steps.start : std::min(marks.begun_start(), steps.start));
-    marks.set_begun_stop(std::max(marks.begun_stop(), stop));
-    marks.set_begun_cells(marks.begun_cells() + cells_in_each * fresh);
-  }
-  const std::int64_t from = has_room ? marks.begun_start() : 0;
-  const std::int64_t to = marks.begun_stop();
-  const std::int64_t lacking = to - from - CompleteSteps(marks).CountIn(from, to);
-  if (std::cmp_less(marks.begun_cells() / CellsInStep(array), lacking)) return;
-  Complete(marks, from, to);
-  marks.clear_begun_start();
-  marks.clear_begun_stop();
-  marks.clear_begun_cells();
-}
-
-// Published steps count as complete, and must go on doing so once they are withdrawn.
-void NoteUnpublished(pb::WriteMarks& marks, const ArrayEntry& before, std::int64_t from,
-                     Version version) {
-  if (before.published.runs().empty()) return;
-  const std::int64_t stop = before.published.runs().rbegin()->second;
-  if (from >= stop) return;
-  marks.set_withdrawn_at(Raw(version));
-  Complete(marks, 0, stop);
 }
 
 bool UnpacksOtherwise(const ArrayEntry& before, const ArrayEntry& after) {
@@ -112,33 +167,27 @@ bool UnpacksOtherwise(const ArrayEntry& before, const ArrayEntry& after) {
          std::ranges::any_of(kUnpackingKeys, [&](const char* key) { return old[key] != now[key]; });
 }
 
-void NoteEditOfCells(LogState& state, const Catalog& catalog, const pb::Edit& edit) {
-  const ArrayId id{edit.unpublish().array() | edit.publish().array() | edit.take().array() |
-                   edit.attach().array() |
-                   edit.set_attributes().array()};  // An edit is of one kind.
-  const auto before = catalog.Find(id);
-  const auto after = state.catalog->Find(id);
-  if (!before || !after) return;
-  ChangeMarks(state, *before, [&](pb::WriteMarks& marks) {
-    if (edit.has_unpublish())
-      NoteUnpublished(marks, *before, edit.unpublish().start(), state.version);
-    // A late array's withdrawn steps show as fill, so they change with no write.
-    const bool shows_others = edit.has_unpublish()
-                                  ? edit.unpublish().start() < LengthInSteps(*before)
-                                  : before->steps.restarts != after->steps.restarts;
-    // Files that are attached within the old shape take the place of fill.
-    const bool covers_fill =
-        edit.has_attach() && after->source && !before->AwaitsSource() &&
-        after->source->stop() > (before->source ? before->source->stop() : 0) &&
-        edit.attach().start() < before->spec.shape[after->source->axis()];
-    if ((before->steps.late && shows_others) || covers_fill) ChangeEveryCell(marks, state.version);
-    if (edit.has_set_attributes() && UnpacksOtherwise(*before, *after)) {
-      marks.set_changed_at(Raw(state.version));
-      if (!marks.complete().empty() || !before->published.runs().empty())
-        ChangeEveryCell(marks, state.version);
-    }
-    if (edit.has_attach()) Complete(marks, 0, LengthInSteps(*after));
-  });
+void NoteEdit(Marker& marker, const pb::Edit& edit, const ArrayEntry& before,
+              const ArrayEntry& after) {
+  const ArrayId id = before.id();
+  // A late array's withdrawn steps show as fill, so they change with no write.
+  if (edit.has_unpublish() && before.steps.late) {
+    marker.Change(id, {edit.unpublish().start(), kMaxExtent});
+  } else if (edit.has_unpublish()) {
+    marker.Withdraw(id, edit.unpublish().start());
+  } else if (before.steps.late && before.steps.restarts != after.steps.restarts) {
+    RangeSet reinstated = WithdrawnSteps(before);
+    for (const Range& run : WithdrawnSteps(after).Ranges()) reinstated.Remove(run.start, run.stop);
+    for (const Range& run : reinstated.Ranges()) marker.Change(id, run);
+  }
+  // Files that are attached within the old shape take the place of fill.
+  if (edit.has_attach() && after.source &&
+      after.source->stop() > (before.source ? before.source->stop() : 0) &&
+      edit.attach().start() < before.spec.shape[after.source->axis()]) {
+    const bool along_steps = after.source->axis() == before.layout->order_dim;
+    marker.Change(id, along_steps ? Range{edit.attach().start(), kMaxExtent} : kAllSteps);
+  }
+  if (edit.has_set_attributes() && UnpacksOtherwise(before, after)) marker.Change(id, kAllSteps);
 }
 
 }  // namespace
@@ -147,47 +196,38 @@ pb::WriteMarks WriteMarksOf(const WriteMarksById& all, const ArrayEntry& array) 
   if (const pb::WriteMarks* found = all.Get(array.id())) return *found;
   pb::WriteMarks marks;
   marks.set_array(Raw(array.id()));
-  const std::int64_t length = LengthInSteps(array);
-  Complete(marks, 0, array.source ? length : array.settled_steps.value_or(length));
   return marks;
 }
 
-RangeSet CompleteSteps(const pb::WriteMarks& marks) {
-  RangeSet complete;
-  for (int i = 1; i < marks.complete_size(); i += 2)
-    complete.Add(marks.complete(i - 1), marks.complete(i));
-  return complete;
-}
+RangeSet StepsServedIn(const pb::WriteMarks::View& view) { return SetOf(view.served()); }
 
 void NoteChangedCells(LogState& state, const Catalog& before, const pb::Change& change,
                       const CommittedWrite& write) {
-  if (state.level < Level::kRelease05) return;
-  // First, since a commit's own parts must not complete the steps that its later parts write.
-  for (const CommittedWrite::Part& part : write.parts) {
-    const auto array = before.Find(part.array->id());
-    if (!array || part.box.cell_count() == 0) continue;
-    ChangeMarks(state, *array, [&](pb::WriteMarks& marks) {
-      NoteOverwrite(marks, *array, part.box, state.version);
-    });
+  Marker marker(state);
+  for (const bool as_published : kViews) NoteWrite(marker, as_published, before, write);
+  for (const pb::Edit& edit : change.edits()) {
+    if (edit.has_note_served()) {
+      if (const auto array = state.catalog->Find(ArrayId{edit.note_served().array()}))
+        marker.Serve(*array, edit.note_served());
+      continue;
+    }
+    const ArrayId id{edit.unpublish().array() | edit.publish().array() | edit.take().array() |
+                     edit.attach().array() |
+                     edit.set_attributes().array()};  // An edit is of one kind.
+    if (!state.write_marks.contains(id)) continue;
+    const auto old = before.Find(id);
+    const auto now = state.catalog->Find(id);
+    if (old && now) NoteEdit(marker, edit, *old, *now);
   }
-  for (const CommittedWrite::Part& part : write.parts) {
-    auto array = before.Find(part.array->id());
-    if (!array) array = state.catalog->Find(part.array->id());  // This change has made it.
-    if (!array || part.box.cell_count() == 0) continue;
-    ChangeMarks(state, *array,
-                [&](pb::WriteMarks& marks) { CountCells(marks, *part.array, part.box); });
-  }
-  for (const pb::Edit& edit : change.edits()) NoteEditOfCells(state, before, edit);
+  std::move(marker).Install();
 }
 
 void NoteGivenUpCells(LogState& state, const pb::Losses& losses) {
   if (losses.action() != pb::Losses::GIVE_UP) return;
-  for (const pb::LostPiece& piece : losses.pieces()) {
-    if (const auto array = state.catalog->Find(ArrayId{piece.array()})) {
-      ChangeMarks(state, *array,
-                  [&](pb::WriteMarks& marks) { ChangeEveryCell(marks, state.version); });
-    }
-  }
+  Marker marker(state);
+  for (const pb::LostPiece& piece : losses.pieces())
+    marker.Change(ArrayId{piece.array()}, kAllSteps);
+  std::move(marker).Install();
 }
 
 void ForgetMarksOfDeletedArrays(LogState& state) {

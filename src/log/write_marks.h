@@ -1,4 +1,5 @@
-// Remembers when each array's cells last changed, for clients that make one read in many requests.
+// Remembers which steps `upwell serve` has given out, and when one of those last changed. Its
+// clients make one read in many requests, and must not get two versions.
 //
 // No verdict depends on the marks. Whatever changes the value that a read gives must be noted here.
 #pragma once
@@ -8,9 +9,9 @@
 
 namespace upwell {
 
-// Also for an array that has none yet, such as one from an earlier release.
+// Also for an array that has none, as most have not.
 pb::WriteMarks WriteMarksOf(const WriteMarksById& all, const ArrayEntry& array);
-RangeSet CompleteSteps(const pb::WriteMarks& marks);
+RangeSet StepsServedIn(const pb::WriteMarks::View& view);
 
 // Call once the change has been accepted and installed. `before` is the catalog that it met.
 void NoteChangedCells(LogState& state, const Catalog& before, const pb::Change& change,

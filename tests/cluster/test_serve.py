@@ -100,11 +100,16 @@ def test_a_failed_chunk_is_an_error_in_gdal(cluster, server, fault, tmp_path, pa
 
 
 def test_an_address_stays_ended_after_a_restart(cluster, server):
+    def restart():
+        cluster.run("flush")
+        cluster.down()
+        cluster.up()
+
+    assert server.get("/zarr/public/sst/c/0/0")[0] == 200
+    restart()
     cluster.connect()["public/sst"][0] = 0
     address = server.current("/zarr/public/sst")
-    cluster.run("flush")
-    cluster.down()
-    cluster.up()
+    restart()
     assert server.get("/zarr/public/sst/c/1/0")[0] == 410
     assert server.get(f"{address}/c/1/0") == (200, CELLS[1].tobytes())
 

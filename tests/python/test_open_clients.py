@@ -125,9 +125,9 @@ def test_cdo_knows_the_missing_cells_of_an_unpacked_series(server, store, name, 
 @pytest.mark.parametrize("view", ["", "/published"])
 def test_a_late_variable_is_served_without_its_withdrawn_cells(server, store, name, view):
     with_late_variable(store, name)["diag"][2] = 44
-    with server.netcdf(server.current(f"{view}/dap/{name}")) as file:
+    with server.netcdf(f"{view}/dap/{name}") as file:
         file.set_auto_mask(False)
-        for data in (file, server.zarr(server.current(f"{view}/zarr/{name}"))):
+        for data in (file, server.zarr(f"{view}/zarr/{name}")):
             np.testing.assert_array_equal(data["diag"][:, 0], [0, 12, 44, np.nan])
 
 
@@ -180,7 +180,7 @@ def test_groups_that_share_their_steps_open_as_a_tree(
     server, store, name, change, others, view, version
 ):
     change(run := tree_of_two_members(store, name, *others))
-    served = server.store(server.current(f"{view}/zarr/{name}"))
+    served = server.store(f"{view}/zarr/{name}")
     tree = xr.open_datatree(served, engine="zarr", zarr_format=version)
     xr.testing.assert_equal(tree.load(), xr.open_datatree(run, published=True).load())
 
@@ -216,10 +216,12 @@ def test_labels_that_change_during_a_request_fail_it(store, name, url, monkeypat
         return views.read_cells(*arguments)
 
     on_a_mesh(url)
-    monkeypatch.setattr(protocol, "read_cells", overtaken)
     address = Address.parse(f"/dap/{name}.dods" if protocol is dap else f"/zarr/{name}/v/c/0/0")
+    query = views.Query(store._session, address, "v[0][0]", "")
+    protocol.answer(query)  # A first OPeNDAP request for a step reads from a snapshot.
+    monkeypatch.setattr(protocol, "read_cells", overtaken)
     with pytest.raises(upwell.Dropped, match="instead"):
-        protocol.answer(views.Query(store._session, address, "v[0][0]", ""))
+        protocol.answer(query)
 
 
 def test_one_zarr_read_of_several_chunks_is_one_version(server, store, name, monkeypatch):

@@ -6,6 +6,7 @@ import random
 import numpy as np
 import pytest
 import xarray as xr
+from test_c_appends import append  # noqa: F401
 from test_open_clients import _running, server, store  # noqa: F401
 
 import upwell
@@ -51,7 +52,7 @@ def test_no_address_ever_gives_two_values_of_a_cell(server, store, name, seed):
         run.append({"time": 0, "other": [0] * WIDTH})
         run.create_array("v", (seed % 3 + 1, WIDTH), "i4", dims=("time", "x"), chunks=(1, 2))
     array, given = run["v"], {}
-    prefixes = {"", "/published", "/exactly/0", "/at/99999999999"}
+    prefixes = {"", "/published", "/at/99999999999"}
 
     def append(value):
         values = {"time": 100 * value, "v": [value] * WIDTH}
@@ -85,15 +86,109 @@ def test_no_address_ever_gives_two_values_of_a_cell(server, store, name, seed):
 
 
 @pytest.mark.parametrize("protocol", ["zarr", "dap"])
-def test_fill_is_shown_only_where_the_first_write_ends_the_address(server, store, name, protocol):
-    array = new_run(store, name, 2)["v"]
+def test_a_first_write_ends_the_address_only_if_it_has_given_fill(server, store, name, protocol):
+    array = new_run(store, name, 3)["v"]
+    for step in (0, 1):
+        array[step] = step + 1
+        assert server.zarr(f"/zarr/{name}")["v"].shape == (3, WIDTH)
+        assert cells_at(server, "", protocol, name, step, 0) == [step + 1] * 2
+    assert cells_at(server, "", protocol, name, 2, 0) == [0, 0]
+    array[2] = 3
+    status, body = server.get(f"/zarr/{name}/v/c/2/1")
+    assert status == 410 and cells_at(server, "", protocol, name, 2, 1) is None
+    named = body.decode().split()[-2]
+    assert server.zarr(named)[:, 0].tolist() == [1, 2, 3]
+
+
+def leave_out_the_land(run):
+    run.resize(time={"time": [18]})
+    run["v"][3, :2] = 3
+    run.publish(3)
+
+
+def declare_a_grid_mapping(run):
+    run.create_array("crs", (), "i4", attrs={"grid_mapping_name": "latitude_longitude"})
+    run["v"].attrs["grid_mapping"] = "crs"
+
+
+def add_a_late_variable(run):
+    run.create_array("diag", (3, WIDTH), "f4", dims=("time", "x"))
+    run.append({"time": 18, "v": [3] * WIDTH, "diag": [1] * WIDTH})
+
+
+def correct_before_anybody_reads(run):
+    run["v"][1] = 7
+
+
+@pytest.mark.parametrize("view", ["", "/published"])
+@pytest.mark.parametrize(
+    "change",
+    [leave_out_the_land, declare_a_grid_mapping, add_a_late_variable, correct_before_anybody_reads],
+)
+def test_data_at_rest_has_its_plain_address(server, store, name, change, view):
+    run = new_run(store, name, 0)
+    for step in range(3):
+        append_whole(run, step)
+    change(run)
+    for step in (30, 36):
+        expected = xr.load_dataset(run)
+        served = xr.open_zarr(server.store(f"{view}/zarr/{name}"), zarr_format=3)
+        xr.testing.assert_equal(served.load(), expected)
+        served = xr.load_dataset(server.with_password(f"{view and '/window'}/dap/{name}"))
+        xr.testing.assert_equal(served, expected)
+        append_whole(run, step)
+
+
+def test_an_append_under_times_that_were_stored_ahead_keeps_the_address(
+    server, store, name, append
+):
+    run = new_run(store, name, 3)
+    run["time"][:] = range(3)
+    for step in range(3):
+        run["v"][step] = step + 1
+        append(run, step, step)
+        opened = server.zarr(f"/zarr/{name}")
+        assert opened["time"][:].tolist() == [0, 1, 2]
+        assert opened["v"][step, 0] == step + 1
+    assert run.latest() == 2
+
+
+def test_scattered_reads_keep_the_address_until_one_of_their_steps_changes(server, store, name):
+    array, steps = new_run(store, name, 80)["v"], range(0, 80, 2)
+    for step in steps:
+        assert cells_at(server, "", "zarr", name, step, 0) == [0, 0]
+    array[79] = 1
+    assert cells_at(server, "", "zarr", name, 79, 0) == [1, 1]
+    array[2] = 1
+    assert cells_at(server, "", "zarr", name, 2, 0) is None
+
+
+@pytest.mark.parametrize("in_one_commit", [False, True])
+def test_variables_are_not_given_from_both_sides_of_a_write(server, store, name, in_one_commit):
+    run = new_run(store, name, 1)
+    arrays = [run.create_array("u", (1, WIDTH), "i4", dims=("time", "x")), run["v"]]
+    if not in_one_commit:
+        arrays[0][0] = arrays[1][0] = 1
+    opened = server.zarr(f"/zarr/{name}")
+    assert opened["u"][0, 0] == (not in_one_commit)
+    if in_one_commit:
+        with store.transaction() as both:
+            for array in arrays:
+                both.write(array, 0, 2)
+    else:
+        arrays[0][0] = arrays[1][0] = 2
+    with pytest.raises(Exception, match="410"):
+        opened["v"][0, 0]
+
+
+def test_a_client_of_an_ended_address_does_not_end_the_next(server, store, name):
+    array = new_run(store, name, 1)["v"]
+    assert cells_at(server, "", "zarr", name, 0, 0) == [0, 0]
     array[0] = 1
-    exact = server.current(f"/{protocol}/{name}").removesuffix(f"/{protocol}/{name}")
-    assert cells_at(server, "", protocol, name, 1, 0) is None
-    assert cells_at(server, exact, protocol, name, 1, 0) == [0, 0]
-    array[1] = 2
-    assert cells_at(server, exact, protocol, name, 1, 1) is None
-    assert [cells_at(server, "", protocol, name, step, 0) for step in (0, 1)] == [[1, 1], [2, 2]]
+    prefix = server.current(f"/zarr/{name}").removesuffix(f"/zarr/{name}")
+    assert [cells_at(server, "", kind, name, 0, 0) for kind in ("zarr", "dap")] == [None, None]
+    array[0] = 2
+    assert cells_at(server, prefix, "zarr", name, 0, 0) == [2, 2]
 
 
 @pytest.mark.parametrize("tile", [(1, 1), (1, 6), (40, 1), (7, 4)])
@@ -124,6 +219,15 @@ def fill_in_and_correct(run, step):
     run.publish(step)
 
 
+def write_the_time_from_each_rank(run, step):
+    for rank in range(2):
+        if step == run["v"].shape[0]:
+            run.resize(time={"time": [step]})
+        run["time"][step] = step
+        run["v"][step, 2 * rank : 2 * rank + 2] = step
+    run.publish(step)
+
+
 def write_under_stored_times(run, step):
     if step == 0:
         run["time"][:] = range(6)
@@ -137,6 +241,8 @@ def write_under_stored_times(run, step):
         (append_whole, 0),
         (fill_in_and_correct, 0),
         (fill_in_and_correct, 6),
+        (write_the_time_from_each_rank, 0),
+        (write_the_time_from_each_rank, 6),
         (write_under_stored_times, 6),
     ],
 )
@@ -149,6 +255,7 @@ def test_a_reader_of_published_steps_outlasts_later_steps(
         opened.append(xr.open_zarr(server.store(f"/published/zarr/{name}"), zarr_format=3))
         opened.append(closing.enter_context(server.netcdf(f"/published/dap/{name}#noprefetch")))
     for number, data in enumerate(opened):
+        assert np.asarray(data["time"][:]).tolist() == [*range(number // 2 + 1)]
         assert np.asarray(data["v"][:, 3]).tolist() == [*range(number // 2 + 1)]
     run["v"][5, 0] = 9
     for data in opened[-2:]:
@@ -160,6 +267,7 @@ def test_an_address_from_after_a_restart_outlasts_its_steps(server, store, name)
     run = new_run(store, name, 0)
     for step in range(4):
         append_whole(run, step)
+    assert server.zarr(f"/published/zarr/{name}")["v"].shape == (4, WIDTH)
     run.unpublish(1)
     assert cells_at(server, "/published", "zarr", name, 0, 0) == [0, 0]
     prefix = server.current(f"/published/zarr/{name}").removesuffix(f"/zarr/{name}")
@@ -178,9 +286,11 @@ def test_a_write_during_a_request_fails_it(store, name, monkeypatch, key):
     append_whole(run := new_run(store, name, 0), 0)
     protocol = dap if "dap" in key else zarr_store
     shared_handle = protocol.shared_handle
+    query = views.Query(store._session, Address.parse(key.format(name)), "v", "")
+    protocol.answer(query)
     monkeypatch.setattr(protocol, "shared_handle", overtaken)
     with pytest.raises(upwell.Dropped, match="two versions"):
-        protocol.answer(views.Query(store._session, Address.parse(key.format(name)), "v", ""))
+        protocol.answer(query)
 
 
 def test_an_address_of_a_version_to_come_is_refused(server, store, name):

@@ -240,7 +240,7 @@ def test_what_dap_cannot_hold_is_refused_by_name(server, store, name):
     for variable, reason in {"wave": "complex", "id": str(2**53 + 1), "text": "NUL"}.items():
         status, body = server.get(f"/dap/{name}.dods?{variable}")
         assert status == 400 and variable.encode() in body and reason.encode() in body
-    with server.netcdf(server.current(f"/dap/{name}") + "#noprefetch") as file:
+    with server.netcdf(f"/dap/{name}#noprefetch") as file:
         assert file.big == str(2**63 - 1)
         assert "wave" in file.upwell_not_served and "inner" in file.upwell_not_served
         assert file["gaps"][:].tolist() == [4, None]
@@ -546,7 +546,7 @@ def test_a_write_that_changes_any_coordinate_ends_the_address(server, store, nam
     upwell.to_upwell(curved(), store.url(name))
     upwell.to_upwell(curved(), store.url(name), mode="r+")
     store[name]["t"][...] = 5
-    cells = server.current(f"/dap/{name}") + ".dods?t"
+    cells = f"/dap/{name}.dods?t"
     assert server.get(cells)[0] == 200
     change(store[name])
     status, body = server.get(cells)
@@ -561,7 +561,6 @@ def test_a_coordinate_that_is_written_in_tiles_and_named_later(server, store, na
     lat[0, 0], lat[0, 1] = 1, 2
     run.create_array("t", (2, 2), "f4", dims=("y", "x")).attrs["coordinates"] = "lat"
     lat[1, 0], lat[1, 1] = 3, 4
-    run["t"][...] = 0
     assert server.get(f"/dap/{name}.dods?t")[0] == 200
     lat[0, 1] = 5
     assert server.get(f"/dap/{name}.dods?t")[0] == 410
@@ -714,7 +713,7 @@ def test_a_large_reply_is_streamed_and_a_huge_one_refused(server, store, name):
 def test_a_reply_that_fails_halfway_is_an_error(server, store, name):
     array = store.create_array(name, 2**23, "i8")
     array[-1] = 2**53 + 1
-    with server.netcdf(server.current(f"/dap/{name}")) as file:
+    with server.netcdf(f"/dap/{name}") as file:
         assert file[name][0] == 0
         with pytest.raises(RuntimeError):
             file[name][:]

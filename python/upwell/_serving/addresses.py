@@ -12,7 +12,7 @@ from upwell.errors import Dropped
 
 GDAL_SUFFIX = ".json"  # By this, GDAL knows a Kerchunk file.
 _PATTERN = re.compile(
-    r"(?:(?P<current>/current)|/(?:at|(?P<exact>exactly))/(?P<at>[0-9]{1,19}))?"
+    r"(?:(?P<current>/current)|/at/(?P<at>[0-9]{1,19}))?"
     r"(?:(?P<published>/published)|(?P<window>/window)(?:/(?P<first>[0-9]{1,18}))?)?"
     r"(?:/snapshots/(?P<snapshot>.+?))??/(?P<protocol>zarr|dap|gdal|index)/(?P<path>.*)"
 )
@@ -33,7 +33,6 @@ class Address:
     first: int | None = None  # Of a window, the step that is shown as step zero.
     snapshot: str | None = None
     asks_current: bool = False  # Whether it asks for the address that is good now, and no data.
-    exact: bool = False  # Whether it also shows steps that are not complete, and any write ends it.
 
     @classmethod
     def parse(cls, raw_path: str) -> "Address | None":
@@ -48,7 +47,6 @@ class Address:
             int(found["first"] or 0) if found["window"] else None,
             found["snapshot"] and unquote(found["snapshot"]),
             bool(found["current"]),
-            bool(found["exact"]),
         )
 
     @property
@@ -62,5 +60,5 @@ class Address:
     def __str__(self) -> str:
         steps = "/published" * self.published if self.first is None else f"/window/{self.first}"
         snapshot = f"/snapshots/{quote(self.snapshot, safe='')}" if self.snapshot else ""
-        at = f"/exactly/{self.at}" if self.exact else f"/at/{self.at}" * (self.at > 0)
+        at = f"/at/{self.at}" * (self.at > 0)
         return f"{at}{steps}{snapshot}/{self.protocol}/{quote(self.path)}"

@@ -26,7 +26,7 @@ from upwell._serving.dap_types import (
     quoted,
     variable_names,
 )
-from upwell._serving.versions import Shown, check_complete, check_meaning, check_unchanged
+from upwell._serving.versions import Shown, check_meaning, check_unchanged, note_opened, note_served
 from upwell._serving.views import PLAIN_TEXT, Query, Reply, Steps, read_cells
 from upwell.errors import (
     Dropped,
@@ -203,10 +203,16 @@ class _Dataset:
             raise Outdated(f"{error}, and a window's address does not move", moved) from None
         return size
 
-    def check_complete(self, selection: list[_Selected]) -> None:
-        for one in selection:
-            shown = Shown(self.address, one.variable.info, self.steps)
-            check_complete(self.query, self.root, shown, self._stored(one.variable, one.taken))
+    def shown(self, variable: Variable) -> Shown:
+        return Shown(self.address, variable.info, self.steps)
+
+    def note_served(self, selection: list[_Selected]) -> bool:
+        self.check_unchanged(one.variable for one in selection)
+        asked = [
+            (variable.info, self.shown(variable).asked(self._stored(variable, taken)))
+            for variable, taken in ((one.variable, one.taken) for one in selection)
+        ]
+        return note_served(self.query, asked)
 
     def check_unchanged(self, variables: Iterable[Variable]) -> None:
         """They may be from an earlier listing."""
@@ -214,7 +220,7 @@ class _Dataset:
         for variable in variables:
             if (info := listed.get(variable.info.id)) is None:
                 raise Dropped(f"{variable.info.spec.name!r} has been deleted or renamed")
-            check_unchanged(self.query, self.root, info, self.steps)
+            check_unchanged(self.query, self.root, info)
 
     def data(
         self, selection: list[_Selected], open_array: Callable[[int], _native.Array]
@@ -244,7 +250,7 @@ def _in_snapshot(
         _Dataset(query, name).check_unchanged(one.variable for one in chosen)
         dataset = _Dataset(replace(query, session=session), name)
         frozen = {variable.info.id: variable for variable in dataset.variables.values()}
-        # Not the steps that have come since, which may not be complete.
+        # Not the steps that have come since, which the log has not been told of.
         selection = [replace(one, variable=frozen[one.variable.info.id]) for one in chosen]
         dataset.check(selection)
         yield from dataset.data(selection, session.open_array)
@@ -257,8 +263,8 @@ def _data(query: Query, name: str) -> Reply:
     dataset = _Dataset(query, name)
     selection = dataset.select(query.constraint)
     is_small = dataset.check(selection) <= BLOCK_BYTES
-    dataset.check_complete(selection)
-    if is_small and len(selection) == 1 and not query.address.published:
+    is_new = dataset.note_served(selection)
+    if is_small and len(selection) == 1 and not (is_new or query.address.published):
         # Clients mostly ask for this. One read is atomic without a snapshot's two commits.
         with contextlib.suppress(ShapeChanged):
             parts = [
@@ -283,6 +289,7 @@ def answer(query: Query) -> Reply:
         return _data(query, name)
     dataset = _Dataset(query, name)
     dataset.check_unchanged(dataset.variables.values())
+    note_opened(query, map(dataset.shown, dataset.variables.values()))
     if request == "das":
         return Reply(PLAIN_TEXT, [dataset.attributes()])
     text = dataset.structure(dataset.select(query.constraint))

@@ -1,11 +1,11 @@
 """Keeps an address to one version of each cell, and finds the address that is good now.
 
-A client makes one read in many requests, and none says which read it belongs to. So an address
-gives only cells whose change would end it. The log notes such changes; see log/write_marks.h.
+A client makes one read in many requests, and none says which read it belongs to. So the log is told
+of steps before they are given out, and notes any later change to them; see log/write_marks.h.
 """
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
 from upwell import _native
@@ -15,6 +15,23 @@ from upwell._serving.addresses import Address, Outdated
 from upwell._serving.views import PLAIN_TEXT, Query, Reply, Steps, count_in, fetch_dated
 from upwell.errors import InvalidArgument, NotFound, OutOfRange, Unavailable
 
+MAX_NOTES_PER_COMMIT = 100  # A reader's change may take 4 KiB.
+MAX_RUNS_AT_OPENING = 8  # Of one array. Earlier ones are joined.
+
+
+def _writes(info: _native.ArrayInfo) -> _native.WriteInfo:
+    if info.writes is None:
+        raise Unavailable("this server needs 0.5.0 on every node; until then, use 0.4.0's")
+    return info.writes
+
+
+def _served(address: Address, info: _native.ArrayInfo) -> _native.ServedInfo:
+    return _writes(info).published if address.published else _writes(info).newest
+
+
+def _covers(runs: Iterable[_native.Range], steps: range) -> bool:
+    return sum(count_in(steps, range(run.start, run.stop)) for run in runs) == len(steps)
+
 
 @dataclass(frozen=True)
 class Shown:
@@ -22,80 +39,86 @@ class Shown:
 
     address: Address
     info: _native.ArrayInfo
-    steps: Steps  # Its own group's.
-    in_tree: Steps | None = None  # Those that it has in a tree above, which may be more.
+    steps: Steps
 
     @property
-    def writes(self) -> _native.WriteInfo:
-        if (writes := self.info.writes) is None:
-            raise Unavailable("this server needs 0.5.0 on every node; until then, use 0.4.0's")
-        return writes
+    def length(self) -> int:
+        """The stored step at which the shape that it shows ends."""
+        shape = replace(self.steps, first=0).shape(self.info)
+        return shape[self.info.order_dim] if shape else 1
 
-    @property
-    def by_publication(self) -> bool:
-        """Whether only steps that it has published itself are shown."""
-        info = self.info
-        return self.address.published and not info.late and self.steps.axis(info) == info.order_dim
+    def settled(self) -> list[range]:
+        """The steps that a model is not expected to write. They count as served from an opening
+        on, so that no client gets one variable from before an overwrite and one from after it."""
+        info, stop = self.info, self.length
+        if self.address.published and info.id in self.steps.labels:
+            return [range(stop)]
+        if info.published:
+            stop = min(stop, info.published[-1].stop)
+        runs, start = [], 0
+        for gap in sorted([*info.unwritten, *info.withdrawn], key=lambda run: run.start):
+            runs.append(range(start, min(gap.start, stop)))
+            start = max(start, gap.stop)
+        runs = [*filter(None, [*runs, range(start, stop)])]
+        if len(runs) > MAX_RUNS_AT_OPENING:
+            runs[: 1 - MAX_RUNS_AT_OPENING] = [range(runs[-MAX_RUNS_AT_OPENING].stop)]
+        return runs
 
-    @property
-    def changed_at(self) -> int:
-        """When a cell last changed that the address may have given."""
-        if self.by_publication:
-            return self.writes.published_changed_at
-        return self.writes.changed_at if self.address.exact else self.writes.complete_changed_at
-
-    def known(self, steps: range) -> range:
-        """Of a chunk's steps, those within a shape that the address has shown."""
-        if not self.address.published or self.writes.withdrawn_at > self.address.at:
-            return steps
-        shape = (self.in_tree or self.steps).shape(self.info)
-        length = shape[self.info.order_dim] if shape else 1
-        return range(steps.start, min(steps.stop, length + self.steps.first))
-
-    def vouches_for(self, steps: range) -> bool:
-        """Whether a write to any of them would raise `changed_at`."""
-        if self.address.exact and not self.by_publication:
-            return True
-        runs = self.info.published + ([] if self.by_publication else self.writes.complete)
-        count = end = 0
-        for run in sorted(runs, key=lambda run: run.start):
-            count += count_in(steps, range(max(run.start, end), end := max(run.stop, end)))
-        return count == len(steps)
-
-    def is_vouched_for(self) -> bool:
-        """Whether that holds for all that a client may ask for."""
-        shape, dropped = self.info.spec.shape, self.info.dropped
-        if self.by_publication or 0 in shape:
-            return True
-        stop = self.known(range(shape[self.info.order_dim])).stop
-        edges = [0, *(min(edge, stop) for run in dropped for edge in (run.start, run.stop)), stop]
-        return all(map(self.vouches_for, map(range, edges[::2], edges[1::2])))
+    def asked(self, taken: Sequence[range]) -> list[range]:
+        """The steps to note for a read of those stored indices."""
+        if not all(taken):
+            return []
+        info, steps = self.info, taken[self.info.order_dim] if taken else range(1)
+        if self.address.published:
+            # A chunk of labels reaches past the shape, where no client looks.
+            steps = range(steps.start, min(steps.stop, self.length), steps.step)
+            is_its_own = not info.late and self.steps.axis(info) == info.order_dim
+            if is_its_own and self.address.snapshot is None and not _covers(info.published, steps):
+                raise OutOfRange(f"{info.spec.name!r} has not published some of those steps")
+        return [range(steps[0], steps[-1] + 1)] if steps else []
 
 
-def _arrays(query: Query, address: Address, found: Contents) -> Iterator[Shown]:
+def note_served(query: Query, given: Iterable[tuple[_native.ArrayInfo, list[range]]]) -> bool:
+    """Call before the steps are read, and after `check_unchanged` with the same listing. Gives
+    whether any were new. They may then have changed unseen, so the listing is of no more use."""
+    if query.address.snapshot is not None:
+        return False
+    notes = [
+        (info.id, steps.start, steps.stop, query.address.published)
+        for info, runs in given
+        for steps in runs
+        if steps and not _covers(_served(query.address, info).steps, steps)
+    ]
+    for first in range(0, len(notes), MAX_NOTES_PER_COMMIT):
+        change = _native.Transaction()
+        for note in notes[first : first + MAX_NOTES_PER_COMMIT]:
+            change.note_served(*note)
+        query.session.client.commit(change)
+    return bool(notes)
+
+
+def note_opened(query: Query, arrays: Iterable[Shown]) -> None:
+    with contextlib.suppress(NotFound):  # One has gone since the listing, which ends the address.
+        note_served(query, ((one.info, one.settled()) for one in arrays))
+
+
+def _arrays(query: Query, address: Address, found: Contents) -> Iterator[_native.ArrayInfo]:
     if address.protocol == "dap":
         found = with_coordinates(query.session, replace(found, groups={}))[0]
-    in_tree = Steps.in_tree(found, address)
-    for path, group in found.walk():
-        steps = Steps.of(group, address)
-        yield from (Shown(address, info, steps, in_tree[path]) for info in group.arrays.values())
+    return (info for _, group in found.walk() for info in group.arrays.values())
 
 
-def address_now(query: Query, kind: Address, found: Contents, *, exact: bool = False) -> Address:
+def address_now(query: Query, kind: Address, found: Contents) -> Address:
     """That kind of address for all of `found` as it is now. It is the plain one, if that holds."""
     first = None if kind.first is None else Steps.of(found, kind).first_kept
-    now = replace(kind.of_dataset(found.name), at=found.reused_at, first=first, exact=False)
+    now = replace(kind.of_dataset(found.name), at=found.reused_at, first=first)
     if now.snapshot is not None:
         return now
-    arrays = [*_arrays(query, now, found)]
-    ends = [one.changed_at for one in arrays]
+    served = [_served(now, info) for info in _arrays(query, now, found)]
+    ends = [one.changed_at for one in served]
     if now.published:  # The next write would end an address from before a withdrawal.
-        ends += [one.writes.withdrawn_at for one in arrays]
-    now = replace(now, at=max(now.at, *ends, 0))
-    if not exact and all(replace(one, address=now).is_vouched_for() for one in arrays):
-        return now
-    now = replace(now, exact=True)
-    return replace(now, at=max(now.at, *(replace(one, address=now).changed_at for one in arrays)))
+        ends += [one.withdrawn_at for one in served]
+    return replace(now, at=max(now.at, *ends, 0))
 
 
 def _ended(query: Query, found: Contents, why: str) -> Outdated:
@@ -113,34 +136,19 @@ def check_meaning(query: Query, found: Contents) -> None:
         )
 
 
-def check_unchanged(query: Query, found: Contents, info: _native.ArrayInfo, steps: Steps) -> None:
-    """Call after a read, with a listing from after it. `info` is one of `found`'s arrays."""
+def check_unchanged(query: Query, found: Contents, info: _native.ArrayInfo) -> None:
+    """Call before a read and after it, each with a new listing. `info` is one of `found`'s."""
     if query.address.snapshot is not None:
         return
-    shown = Shown(query.address, info, steps)
-    if query.address.at > shown.writes.as_of:  # It would outlast the writes until then.
+    if query.address.at > _writes(info).as_of:  # It would outlast the writes until then.
         raise InvalidArgument(
             f"the cluster has no version {query.address.at} yet; ask /current for the address"
         )
-    if shown.changed_at > query.address.at:
+    if _served(query.address, info).changed_at > query.address.at:
         raise _ended(
             query,
             found,
             f"cells of {info.spec.name!r} have changed, and an address never shows two versions",
-        )
-
-
-def check_complete(query: Query, found: Contents, shown: Shown, taken: Sequence[range]) -> None:
-    """Call before a read of `taken`, which are stored indices, with a listing from before it."""
-    if query.address.snapshot is not None or not all(taken):
-        return
-    name = shown.info.spec.name
-    if not shown.vouches_for(taken[shown.info.order_dim] if taken else range(1)):
-        if shown.by_publication:
-            raise OutOfRange(f"{name!r} has not published some of those steps")
-        raise Outdated(
-            f"some of those steps of {name!r} are not wholly written, so they may yet change",
-            address_now(query, query.address, found, exact=True),
         )
 
 
@@ -160,6 +168,6 @@ def index(query: Query) -> Reply:
             found = fetch_dated(query.session, path)
             window = replace(dap, published=True, first=0)
             kinds = [address_now(query, kind, found) for kind in (zarr, dap, window, gdal)]
-            kinds += [replace(query.address, path=path, at=0, exact=False)] * (not found.lone)
+            kinds += [replace(query.address, path=path, at=0)] * (not found.lone)
             lines.append("  ".join(map(str, kinds)) + "\n")
     return Reply(PLAIN_TEXT, ["".join(lines).encode()])

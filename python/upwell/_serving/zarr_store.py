@@ -29,7 +29,7 @@ from upwell._files.outgoing import plain
 from upwell._fills import fill_of
 from upwell._serving.callers import shared_handle
 from upwell._serving.unpacking import Unpacked
-from upwell._serving.versions import Shown, check_complete, check_meaning, check_unchanged
+from upwell._serving.versions import Shown, check_meaning, check_unchanged, note_opened, note_served
 from upwell._serving.views import Query, Reply, Steps, fetch_dated, read_cells
 from upwell._spec import shape_of
 from upwell._steps import blank, stale_steps
@@ -167,17 +167,18 @@ def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str
         raise LimitExceeded(
             f"{name!r} holds more than {MAX_CONSOLIDATED_ARRAYS} arrays; open a group within it"
         )
-    found, steps = {}, Steps.in_tree(top, query.address)
+    found, shown, steps = {}, [], Steps.in_tree(top, query.address)
     for path, group in groups.items():
         found[path] = _group_documents(group, version)
-        own = Steps.of(group, query.address)
         for last, info in group.ordered_arrays().items():
-            check_unchanged(query, top, info, own)
+            check_unchanged(query, top, info)
+            shown.append(Shown(query.address, info, steps[path]))
             found[join(path, last)] = _array_documents(query, info, steps[path], version)
     for path in found:
         zarr_target.check_name(path)
         if path.rpartition("/")[2] in _DOCUMENTS:
             raise InvalidArgument(f"Zarr cannot hold the name {path!r}; rename it")
+    note_opened(query, shown)
     return {_spelled(path): documents for path, documents in found.items()}
 
 
@@ -195,16 +196,17 @@ def _steps_beside(query: Query, array: Contents) -> Steps:
     return Steps.of(array, query.address)
 
 
-def _check_since(query: Query, array: Contents, steps: Steps) -> None:
+def _check_since(query: Query, array: Contents) -> None:
     """Lists the array again, and raises if its labels or its cells have changed."""
     check_meaning(query, now := fetch_dated(query.session, array.name, levels=0))
     for info in now.arrays.values():
-        check_unchanged(query, now, info, steps)
+        check_unchanged(query, now, info)
 
 
 def _lone_documents(query: Query, array: Contents, version: int) -> dict[str, Any]:
     (info,), steps = array.arrays.values(), _steps_beside(query, array)
-    _check_since(query, array, steps)
+    _check_since(query, array)
+    note_opened(query, [Shown(query.address, info, steps)])
     return _array_documents(query, info, steps, version)
 
 
@@ -265,25 +267,19 @@ def _within(position: list[int], chunks: list[int], ends: Sequence[int]) -> list
     return [range(at * length, min((at + 1) * length, end)) for at, length, end in spans]
 
 
-def _shown_chunk(query: Query, node: Contents, own: Steps, position: list[int]) -> list[int]:
-    """The chunk's shape. Raises unless the array's group shows it, or a tree above does: the
-    request does not say which of them its client has opened."""
+def _shown_chunk(query: Query, node: Contents, own: Steps, position: list[int]) -> list[range]:
+    """The steps that a client gets with the chunk. Raises unless the array's group shows it, or a
+    tree above does: the request does not say which of them its client has opened."""
     (info,) = node.arrays.values()
     chunks = _chunks(query, info, own)
 
-    def check(steps: Steps) -> list[int]:
+    def check(steps: Steps) -> list[range]:
         shape = steps.shape(info)
         if len(position) != len(shape) or not all(shown := _within(position, chunks, shape)):
             raise OutOfRange(f"{node.name!r} has the shape {shape}, and so no chunk {position}")
         steps.check(info, shown)
-        array, taken = (
-            Shown(query.address, info, own, steps),
-            _within(position, chunks, shape_of(info.spec)),
-        )
-        if taken and query.address.snapshot is None:
-            taken[info.order_dim] = array.known(taken[info.order_dim])
-        check_complete(query, node, array, taken)
-        return chunks
+        taken = _within(position, chunks, shape_of(info.spec))
+        return Shown(query.address, info, steps).asked(taken)
 
     try:
         return check(own)
@@ -294,31 +290,39 @@ def _shown_chunk(query: Query, node: Contents, own: Steps, position: list[int]) 
         raise
 
 
-def _cells(query: Query, node: Contents, own: Steps, position: list[int]) -> tuple[Any, list[int]]:
-    """What a chunk holds within the array's shape, and the chunk's own shape."""
+def _cells(
+    query: Query, node: Contents, own: Steps, position: list[int], taken: list[range]
+) -> Any:
     (info,) = node.arrays.values()
-    shape = shape_of(info.spec)
-    position = [] if not shape and position == [0] else position  # A scalar, in version 2.
-    chunks = _shown_chunk(query, node, own, position)
-    # A client that knew a longer shape must not get fill for the steps that were then withdrawn.
-    array, taken = shared_handle(query.session, info.id), _within(position, chunks, shape)
+    array = shared_handle(query.session, info.id)
     with contextlib.suppress(ShapeChanged):
         if not query.address.published:
-            return read_cells(array._native, info, taken), chunks
+            return read_cells(array._native, info, taken)
     cells = np.asarray(array[(*(slice(span.start, span.stop) for span in taken), ...)])
     # It may have been withdrawn and written again meanwhile.
     now = Contents.fetch(query.session, node.name, levels=0)
     _shown_chunk(query, now, _steps_beside(query, now), position)
     stale = {step for one in (info, *now.arrays.values()) for step in stale_steps(one)}
-    return blank(cells, info.spec, taken, [*stale]), chunks
+    return blank(cells, info.spec, taken, [*stale])
 
 
 def _chunk(query: Query) -> Any:
     node, key = _find_chunk(query)
-    own = _steps_beside(query, node)
-    cells, chunks = _cells(query, node, own, [*map(int, re.findall(_NUMBER, key))])
-    _check_since(query, node, own)
-    (info,) = node.arrays.values()
+    (info,), own = node.arrays.values(), _steps_beside(query, node)
+    shape, chunks = shape_of(info.spec), _chunks(query, info, own)
+    position = [*map(int, re.findall(_NUMBER, key))]
+    position = [] if not shape and position == [0] else position  # A scalar, in version 2.
+    asked = _shown_chunk(query, node, own, position)
+    # A client that knew a longer shape must not get fill for the steps that were then withdrawn.
+    taken = _within(position, chunks, shape)
+    check_unchanged(query, node, info)
+    if note_served(query, [(info, asked)]):
+        node = Contents.fetch(query.session, node.name, levels=0)
+        own = _steps_beside(query, node)
+        (info,) = node.arrays.values()
+        _shown_chunk(query, node, own, position)
+    cells = _cells(query, node, own, position, taken)
+    _check_since(query, node)
     form = _form(_Coding(info.spec))
     if cells.shape != tuple(chunks):
         inside, cells = cells, np.full(chunks, fill_of(info.spec), cells.dtype)

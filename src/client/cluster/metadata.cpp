@@ -84,13 +84,13 @@ Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) 
   }
   UPWELL_CO_LET(catalog, Decode(response.catalog()));
   std::map<ArrayId, WriteInfo> writes;
+  const auto info_of = [](const pb::WriteMarks::View& view) {
+    return ServedInfo{StepsServedIn(view).Ranges(), view.changed_at(), view.withdrawn_at()};
+  };
   for (const pb::WriteMarks& marks : response.write_marks()) {
     writes[ArrayId{marks.array()}] = {.as_of = response.position(),
-                                      .complete = CompleteSteps(marks).Ranges(),
-                                      .changed_at = marks.changed_at(),
-                                      .complete_changed_at = marks.complete_changed_at(),
-                                      .published_changed_at = marks.published_changed_at(),
-                                      .withdrawn_at = marks.withdrawn_at()};
+                                      .newest = info_of(marks.newest()),
+                                      .published = info_of(marks.published())};
   }
   co_return Description{std::move(catalog), Version{response.position()},
                         response.name().empty() ? request.name() : response.name(),

@@ -125,6 +125,15 @@ Status EncodeKind(const edit::ExpectUnwritten& edit, pb::Edit& out) {
   return {};
 }
 
+Status EncodeKind(const edit::NoteServed& edit, pb::Edit& out) {
+  pb::ServedSteps& steps = *out.mutable_note_served();
+  steps.set_array(edit.array);
+  steps.set_start(edit.start);
+  steps.set_stop(edit.stop);
+  steps.set_as_published(edit.as_published);
+  return {};
+}
+
 Status EncodeKind(const edit::ExpectShape& edit, pb::Edit& out) {
   out.mutable_expect_shape()->set_array(edit.array);
   out.mutable_expect_shape()->set_shape_version(edit.shape_version);

@@ -122,6 +122,7 @@ class RecordMaker {
     }
     if (Below(20) == 0) kind = pb::Edit::kTake;
     if (Below(20) == 0) kind = pb::Edit::kClearCells;
+    if (Below(20) == 0) kind = pb::Edit::kNoteServed;
     if (Below(12) == 0) kind = pb::Edit::kDeclare;
     switch (static_cast<pb::Edit::KindCase>(kind)) {
       case pb::Edit::KIND_NOT_SET:
@@ -165,6 +166,11 @@ class RecordMaker {
         Encode(Box{{Mostly(Below(4)), Mostly(4 + Below(5))}, {0, Mostly<std::int64_t>(8)}},
                edit.mutable_clear_cells()->mutable_box());
         return edit.mutable_clear_cells()->set_array(Array());
+      case pb::Edit::kNoteServed:
+        edit.mutable_note_served()->set_start(Mostly(Below(8)));
+        edit.mutable_note_served()->set_stop(Mostly(Below(9)));
+        edit.mutable_note_served()->set_as_published(Below(2) == 0);
+        return edit.mutable_note_served()->set_array(Array());
       case pb::Edit::kWatch:
         edit.mutable_watch()->set_key(Below(2));
         return edit.mutable_watch()->set_array(Array());
