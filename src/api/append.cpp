@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "api/step_labels.h"
@@ -320,6 +321,20 @@ class AppendPlanner {
     return is_stale && (array.follows || !KeepsLabel(step, start));
   }
 
+  // Whether they were stored ahead. To write them again would end the addresses that served them.
+  bool HasItsLabels(const SeriesArray& array, const Range& steps,
+                    const Transaction& transaction) const {
+    const ArrayInfo& info = *array.info;
+    if (!IsCoordinate(info.spec, info.spec.order) || !array.has_steps() ||
+        array.unwritten.Touches(steps) || array.withdrawn.Touches(steps) ||
+        !transaction.tickets.empty() ||
+        std::ranges::count(transaction.writes, info.id, &BoxWrite::array) > 0) {
+      return false;
+    }
+    return std::ranges::all_of(std::views::iota(steps.start, steps.stop),
+                               [&](std::int64_t step) { return KeepsLabel(step, steps.start); });
+  }
+
   void AddArray(const SeriesArray& array, const Range& steps, std::vector<Edit>& conditions,
                 Transaction& transaction) const {
     const std::uint64_t id = array.info->id;
@@ -349,8 +364,14 @@ class AppendPlanner {
       resize.shape[array.axis] = steps.stop;
       transaction.edits.emplace_back(std::move(resize));
     }
-    if (is_given && cells->second)
-      transaction.writes.push_back({id, array.BoxOf(steps), *cells->second});
+    if (is_given && cells->second) {
+      if (HasItsLabels(array, steps, transaction)) {
+        conditions.emplace_back(
+            edit::ExpectShape{id, array.info->shape_version, array.info->restarts});
+      } else {
+        transaction.writes.push_back({id, array.BoxOf(steps), *cells->second});
+      }
+    }
     if (!array.has_steps()) {
       if (relabels) transaction.edits.emplace_back(edit::Take{.array = id, .relabels = true});
       return;
