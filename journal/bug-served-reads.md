@@ -57,8 +57,9 @@ The server refuses a version that is still to come, which no write could pass. `
 after a withdrawal counts from that withdrawal, so an address taken after a restart outlasts the steps that follow.
 
 Noting only what is read would let a client get one variable from before an overwrite and another from after it, since a chunk's request does not say which group was opened. So an opening
-notes the written steps of all its variables, and a commit that ends one array's address ends that of every array that it overwrites. One gap is left: of two variables whose step was unwritten or
-unpublished at the opening, and that are then written by separate commits, a client may get the first from before and the second from after.
+notes the written steps of all its variables, and a commit that ends one array's address ends that of every array that it overwrites. From then on, any overwrite of another variable
+of the group ends the addresses from before too. One gap is left: if variables of two different groups have steps that were unwritten or unpublished at the opening, and separate commits
+then write them, a client may get the first from before and the second from after.
 
 **Cost.** The log sees no cells, so rewriting equal values ends an address. An append from C or Fortran therefore does not write a time again that was stored ahead. A part of a write costs two lookups,
 and a record copies an array's marks once if it changes them. The first opening or read of new steps waits for one commit for each 100 arrays. None of this was timed.

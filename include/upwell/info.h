@@ -29,10 +29,10 @@ struct LayoutInfo {
 // What one kind of address of `upwell serve` has given out of an array. See `edit::NoteServed`.
 struct ServedInfo {
   std::vector<Range> steps;  // A change to any of these raises `changed_at`, and empties the list.
-  // The version at which a served step last changed, or zero. Steps leave the list when they are
-  // withdrawn, and a change to one of those counts from `withdrawn_at`.
-  std::uint64_t changed_at = 0;
-  std::uint64_t withdrawn_at = 0;  // Zero again after such a change.
+  std::uint64_t changed_at = 0;  // Addresses from before this version have ended.
+  // If not zero, those from before this one end at a change to some further steps, such as steps
+  // that were served and then withdrawn.
+  std::uint64_t former_until = 0;
 };
 
 struct WriteInfo {

@@ -49,7 +49,7 @@ void BindInfo(nb::module_& module) {
   nb::class_<ServedInfo>(module, "ServedInfo")
       .def_ro("steps", &ServedInfo::steps)
       .def_ro("changed_at", &ServedInfo::changed_at)
-      .def_ro("withdrawn_at", &ServedInfo::withdrawn_at);
+      .def_ro("former_until", &ServedInfo::former_until);
 
   nb::class_<WriteInfo>(module, "WriteInfo")
       .def_ro("as_of", &WriteInfo::as_of)

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 
 #include "base/limits.h"
+#include "log/catalog_rules.h"
 #include "log/step_rules.h"
 
 namespace upwell {
@@ -65,7 +67,7 @@ class Marker {
 
   bool HasGiven(ArrayId id, bool as_published, const Range& steps) const {
     const View& view = Find(id, as_published);
-    return Touches(view.served(), steps) || Touches(view.withdrawn(), steps);
+    return Touches(view.served(), steps) || Touches(view.former(), steps);
   }
 
   // Gives whether that has ended all of the view's addresses.
@@ -75,11 +77,11 @@ class Marker {
       End(id, as_published);
       return true;
     }
-    if (Touches(view.withdrawn(), steps)) {  // Only addresses from before then have given them.
+    if (Touches(view.former(), steps)) {
       View& edited = Edit(id, as_published);
-      edited.set_changed_at(edited.withdrawn_at());
-      edited.clear_withdrawn();
-      edited.clear_withdrawn_at();
+      edited.set_changed_at(edited.former_until());
+      edited.clear_former();
+      edited.clear_former_until();
     }
     return false;
   }
@@ -93,6 +95,7 @@ class Marker {
     View& view = Edit(id, as_published);
     view.Clear();
     view.set_changed_at(Raw(state_.version));
+    ended_.emplace(id, as_published);
   }
 
   void Withdraw(ArrayId id, std::int64_t from) {
@@ -100,20 +103,44 @@ class Marker {
       if (!Touches(Find(id, as_published).served(), {from, kMaxExtent})) continue;
       View& view = Edit(id, as_published);
       RangeSet served = SetOf(view.served());
-      RangeSet withdrawn = SetOf(view.withdrawn());
-      for (const auto& [start, stop] : served.runs()) withdrawn.Add(std::max(start, from), stop);
+      RangeSet former = SetOf(view.former());
+      for (const auto& [start, stop] : served.runs()) former.Add(std::max(start, from), stop);
       served.Remove(from, kMaxExtent);
       Store(std::move(served), *view.mutable_served());
-      Store(std::move(withdrawn), *view.mutable_withdrawn());
-      view.set_withdrawn_at(Raw(state_.version));
+      Store(std::move(former), *view.mutable_former());
+      view.set_former_until(Raw(state_.version));
     }
   }
 
   void Install() && {
+    std::set<std::pair<std::string, bool>> groups;
+    for (const auto& [id, as_published] : ended_) {
+      if (const auto array = state_.catalog->Find(id))
+        groups.emplace(ParentOf(array->spec.name), as_published);
+    }
+    for (const auto& [group, as_published] : groups) {
+      if (!group.empty()) GuardOthersIn(group, as_published);
+    }
     for (auto& [id, marks] : edited_) state_.write_marks.Set(id, std::move(marks));
   }
 
  private:
+  // A client that has one variable from before this record must not get another from after it, even
+  // in steps that were not served. Its opening has noted all published steps that it can ask for.
+  void GuardOthersIn(const std::string& group, bool as_published) {
+    state_.catalog->ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
+      if (!entry.array || ended_.contains({entry.array->id(), as_published})) return true;
+      const ArrayEntry& array = *entry.array;
+      if (as_published && !array.steps.late && !array.published.runs().empty()) return true;
+      View& view = Edit(array.id(), as_published);
+      view.clear_former();
+      view.add_former(0);
+      view.add_former(array.spec.shape[array.layout->order_dim]);
+      view.set_former_until(Raw(state_.version));
+      return true;
+    });
+  }
+
   const View& Find(ArrayId id, bool as_published) const {
     const auto edited = edited_.find(id);
     const pb::WriteMarks* marks =
@@ -134,6 +161,7 @@ class Marker {
 
   LogState& state_;
   std::map<ArrayId, pb::WriteMarks> edited_;
+  std::set<std::pair<ArrayId, bool>> ended_;
 };
 
 // Nobody can have read cells that lay outside the shape, so an append changes none.

@@ -163,14 +163,18 @@ def test_scattered_reads_keep_the_address_until_one_of_their_steps_changes(serve
     assert cells_at(server, "", "zarr", name, 2, 0) is None
 
 
+@pytest.mark.parametrize("old", [0, 1])
 @pytest.mark.parametrize("in_one_commit", [False, True])
-def test_variables_are_not_given_from_both_sides_of_a_write(server, store, name, in_one_commit):
+def test_variables_are_not_given_from_both_sides_of_a_write(
+    server, store, name, in_one_commit, old
+):
     run = new_run(store, name, 1)
-    arrays = [run.create_array("u", (1, WIDTH), "i4", dims=("time", "x")), run["v"]]
-    if not in_one_commit:
-        arrays[0][0] = arrays[1][0] = 1
+    path = "inner/u" if in_one_commit or old else "u"
+    arrays = [run.create_array(path, (1, WIDTH), "i4", dims=("time", "x")), run["v"]]
+    if old:
+        arrays[0][0] = arrays[1][0] = old
     opened = server.zarr(f"/zarr/{name}")
-    assert opened["u"][0, 0] == (not in_one_commit)
+    assert opened[path][0, 0] == old
     if in_one_commit:
         with store.transaction() as both:
             for array in arrays:

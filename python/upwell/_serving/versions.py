@@ -117,7 +117,7 @@ def address_now(query: Query, kind: Address, found: Contents) -> Address:
     served = [_served(now, info) for info in _arrays(query, now, found)]
     ends = [one.changed_at for one in served]
     if now.published:  # The next write would end an address from before a withdrawal.
-        ends += [one.withdrawn_at for one in served]
+        ends += [one.former_until for one in served]
     return replace(now, at=max(now.at, *ends, 0))
 
 

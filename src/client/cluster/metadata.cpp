@@ -85,7 +85,7 @@ Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) 
   UPWELL_CO_LET(catalog, Decode(response.catalog()));
   std::map<ArrayId, WriteInfo> writes;
   const auto info_of = [](const pb::WriteMarks::View& view) {
-    return ServedInfo{StepsServedIn(view).Ranges(), view.changed_at(), view.withdrawn_at()};
+    return ServedInfo{StepsServedIn(view).Ranges(), view.changed_at(), view.former_until()};
   };
   for (const pb::WriteMarks& marks : response.write_marks()) {
     writes[ArrayId{marks.array()}] = {.as_of = response.position(),
