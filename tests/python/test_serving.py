@@ -297,7 +297,9 @@ def test_one_dap_request_is_one_version(server, store, name):
     writer, seen = threading.Thread(target=write), set()
     writer.start()
     try:
+        tries = iter(range(1000))
         while len(seen) < 20:
+            assert next(tries, None) is not None, "nearly every request was refused"
             status, body = server.get(server.current(f"/dap/{name}") + ".dods")
             asked.set()
             if status == 410:
