@@ -116,23 +116,26 @@ GroupSteps GroupSteps::Along(const Listing& listing, const std::string& dim) {
   std::map<std::string, std::set<std::string>> coverers;
   std::map<std::string, bool> leading;
   std::set<std::string> with_steps;  // The groups that cover a variable.
+  std::set<std::string> involved;    // Those that cover one of this group's.
   for (const ArrayInfo& array : listing.arrays) {
     if (!Has(array, dim)) continue;
     const std::string parent = ParentOf(array.spec.name);
     const auto [own, is_new] = coverers.try_emplace(parent);
     if (is_new) own->second = cover.CoverersOf(parent, dim);
+    const bool is_variable = array.spec.order == dim && !steps.labels_.contains(array.id);
+    if (is_variable) with_steps.insert(own->second.begin(), own->second.end());
     if (!group.empty() && !own->second.contains(group)) continue;
     if (is_new) steps.runs_[parent] = tree.RunOf(parent, dim);
     leading.try_emplace(parent);
     (array.spec.order == dim ? steps.ordered_ : steps.others_).push_back(array);
-    if (array.spec.order != dim || steps.labels_.contains(array.id)) continue;
-    with_steps.insert(own->second.begin(), own->second.end());
+    if (!is_variable) continue;
+    involved.insert(own->second.begin(), own->second.end());
     leading[parent] |= !array.late;
   }
   steps.led_groups_ = cover.LedGroups(leading, dim);
   const auto has_steps = [&](const std::string& member) { return with_steps.contains(member); };
   for (const auto& [name, attributes] : listing.groups) {
-    if (name != group && !has_steps(name)) continue;
+    if (name != group && !involved.contains(name)) continue;
     const Declarations declared = DeclarationsIn(attributes);
     if (declared.members_are_inferred && steps.inferred_members_.empty())
       steps.inferred_members_ = name;

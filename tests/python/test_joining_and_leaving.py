@@ -179,3 +179,10 @@ def test_a_cycle_that_would_be_deleted_as_it_comes_is_refused(store, name):
     with pytest.raises(upwell.InvalidArgument, match="older"):
         cycles.rename("spare", "run4")
     assert list(cycles) == ["run5", "spare"]
+
+
+def test_a_group_does_not_wait_for_members_that_an_inner_cycle_has(store, name):
+    (outer := run(store, name, 1)).set_cycles("run%n", members="m0")
+    run(outer, "run1/m0")
+    variable(outer, "run1/wind", 1)
+    assert outer.latest() == 0
