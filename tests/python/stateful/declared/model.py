@@ -183,7 +183,7 @@ class Commit(Catalog):
     def _followers(self, path):
         """The late variables that a call on the group does not wait for."""
         variables = {one for one in self._covered(path) if not self.arrays[one].is_label}
-        return variables.difference(self.deciding(variables))
+        return variables.difference(self.deciding(variables, path))
 
     def _write(self, path, steps):
         array = self.arrays[path]
@@ -279,5 +279,5 @@ class Commit(Catalog):
             raise NotModelled("there are only labels")
         begun = [g for g in self.groups if within(g, path) and self.cover(g, dim) & {*variables}]
         lacks_members = any(self.lacks_members(group, dim) for group in begun)
-        steps = 0 if lacks_members else self.whole_steps(covered)
+        steps = 0 if lacks_members else self.whole_steps(covered, path)
         return steps.bit_length() - 1 if steps else None

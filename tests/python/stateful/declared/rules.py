@@ -174,25 +174,29 @@ class Catalog:
     def cover(self, group, dim):
         return set(self.own(group, dim)).union(*(self.cover(m, dim) for m in self.members(group)))
 
-    def pace(self, path):
-        """The member within its run that the array lies in, or else the run's holder."""
+    def pace(self, path, called=None):
+        """The member within its run that the array lies in, or else the run's holder. A call on a
+        group goes by no declaration above that group."""
         holder = self.holder(path)
         for group in ancestors(path):
-            if group == holder or any(group in self.members(above) for above in ancestors(group)):
+            declaring = [above for above in ancestors(group) if within(above, called or above)]
+            if group == holder or any(group in self.members(above) for above in declaring):
                 return group
 
-    def deciding(self, paths):
+    def deciding(self, paths, called=None):
         """The variables that say whether a step is whole. Late ones do only where all are late."""
         found = []
         for run in self.runs(p for p in paths if not self.arrays[p].is_label).values():
             leaders = [path for path in run if not self.arrays[path].late]
             late = [path for path in run if path not in leaders]
             found += leaders
-            found += [p for p in late if not any(within(one, self.pace(p)) for one in leaders)]
+            found += [
+                p for p in late if not any(within(one, self.pace(p, called)) for one in leaders)
+            ]
         return found
 
-    def whole_steps(self, paths):
-        return common(self.arrays[path].published for path in self.deciding(paths))
+    def whole_steps(self, paths, called=None):
+        return common(self.arrays[path].published for path in self.deciding(paths, called))
 
     def windows(self):
         """By the array or group that declared it: its steps, and the arrays that have it."""
