@@ -181,7 +181,9 @@ class Catalog:
         for group in ancestors(path):
             declaring = [above for above in ancestors(group) if within(above, called or above)]
             if group == holder or any(group in self.members(above) for above in declaring):
-                return group
+                break
+        return group
+        return holder
 
     def deciding(self, paths, called=None):
         """The variables that say whether a step is whole. Late ones do only where all are late."""
