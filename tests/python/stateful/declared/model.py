@@ -152,8 +152,9 @@ class Commit(Catalog):
         self.change(path, finished=True)
 
     def retain(self, path, steps):
-        if not steps and path in self.groups and not self.cover(path, self.dim(path)):
-            raise NotModelled("a window may be ended whatever the group covers now")
+        is_empty = path in self.groups and not self.cover(path, self.dim(path))
+        if is_empty and (not steps or self.declares_members(path)):
+            raise NotModelled("the client accepts it, but `GroupSteps` by itself does not")
         self._covered(path)
         if path in self.groups:
             dim = self.dim(path)

@@ -102,14 +102,14 @@ def _move_windows(now):
 
 
 def _expire_cycles(now):
-    def was_finished(cycle):
-        return cycle not in now.former and now.before.is_finished(cycle)
+    def finishes(cycle):
+        return now.is_finished(cycle) and (cycle in now.former or not now.before.is_finished(cycle))
 
     expired = [
         cycle
         for path, group in now.groups.items()
         if group.kept_cycles and path not in now.former
-        if path == now.counts_cycles or not all(map(was_finished, now.counted_cycles(path)))
+        if path == now.counts_cycles or any(map(finishes, now.cycles(path)))
         for cycle in now.expired_cycles(path)
     ]
     need(not now.former.keys() & set(expired), "it would be deleted as it comes", "older")
