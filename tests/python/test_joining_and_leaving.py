@@ -206,3 +206,10 @@ def test_times_that_the_group_names_later_leave_its_window(store, name):
     run.attrs["coordinates"] = "seen_at"
     run.publish(3)
     assert (run["sst"].dropped, run["seen_at"].dropped) == ([range(3)], [])
+
+
+def test_a_group_does_not_wait_for_members_that_an_inner_cycle_has(store, name):
+    (outer := run(store, name, 1)).set_cycles("run%n", members="m0")
+    run(outer, "run1/m0")
+    variable(outer, "run1/wind", 1)
+    assert outer.latest() == 0
