@@ -24,7 +24,7 @@ own coordinate would stop publishing a nest that is appended with its run.
 its steps. A commit that publishes looks at the groups below its own, and publishing step 0 or 1 by index lists the group. Neither was timed.
 
 **Left.** An undated nest that commits two steps ahead of its run looks just like a climatology, and is taken for one.
-`test_a_restart_covers_an_undated_nest_that_has_run_ahead` shows that, and is expected to fail. An undated group that is made while the lengths are equal is a late variable, as the run's coordinate governs it. A climatology
+`test_a_restart_covers_an_undated_nest_that_has_run_ahead` showed that, until [runs went by coordinates alone](declared-datasets.md). An undated group that is made while the lengths are equal is a late variable, as the run's coordinate governs it. A climatology
 beside the members, and not in one, [still counts as a member](bug-neighbour-holds-up-ensemble.md) for waits and restarts.
 
 **Tests.** `tests/python/test_inner_groups.py`.
