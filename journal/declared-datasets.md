@@ -41,6 +41,9 @@ The conversion reads no cells. Three things in the first plan would have freed s
 - **0.4.0 compared dates before it freed by index.** Its calls covered a climatology beside the members, and the cycles of a forecast, but `retain` and `drop` refused them.
   Converted to plain members, they would have been freed. So inferred members must be confirmed before a first `retain`, or a `drop` by index.
 
+A live rolling upgrade with 0.4.0's client then found a fourth. That client goes by the marks that level 4 set on nests, and level 5 sets none where a group has its own coordinate. So its
+`drop` on a run took a new nest along. Setting the marks again would have kept the inference alive, so the log refuses an old client's drop that no one group covers.
+
 ## What the model found
 
 [The stateful test](stateful-declarations.md) was written from the six rules by a model that had not written the code. Its first run found four losses in the new

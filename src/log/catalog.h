@@ -75,6 +75,7 @@ struct ArrayEntry {
   // From level 5 on. The id of the group with whose other arrays its window moves, if any.
   std::uint64_t window_group = 0;
   bool own_window = false;  // No group's call changes `retained_steps`.
+  Version marked_at{};  // If it is rounded, the record that last gave it a marker of missing cells.
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;

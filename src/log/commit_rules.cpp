@@ -71,6 +71,7 @@ Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const C
                                                   const pb::Change& change) {
   UPWELL_LET(rights, Rights::OfAuthor(state.users, change));
   write_.version = state.version;
+  began_ = Version{change.began()};
   write_.parts.clear();
   write_.shards.clear();
   watched_.clear();
@@ -133,7 +134,7 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
     UPWELL_TRY(rounded_.Check(state.level, *array, part));
     if (is_ticket &&
         (number == 0 || staged.parts(static_cast<int>(number) - 1).array() != part.array()))
-      UPWELL_TRY(RoundedWriteChecker::CheckTicket(state, *array, part));
+      UPWELL_TRY(RoundedWriteChecker::CheckTicket(began_, *array, part));
     if (array->original != ArrayId{})
       UPWELL_TRY(CheckClaimed(catalog, *array, box, staged.claim_key()));
     const Cuts cuts(*array->layout, box);

@@ -53,6 +53,7 @@ class WriteChecker {
 
   std::shared_ptr<const Geometry> GeometryOf(const ArrayEntry& array);
 
+  Version began_{};
   std::int64_t chunks_ = 0;
   std::vector<ShardId> staged_shards_;
   std::vector<ArrayId> watched_;

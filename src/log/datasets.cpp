@@ -50,6 +50,8 @@ Status DatasetEditor::Follow(const pb::Edit& edit, std::uint64_t created) {
     if (edit.create_array().orders_group()) FollowOrder(draft_.now().Find(ArrayId{created})->spec);
   } else if (edit.has_set_attributes()) {
     FollowAttributes(edit.set_attributes());
+  } else if (edit.has_drop() && !edit.drop().is_declared()) {
+    old_dropping_.insert(edit.drop().array());
   } else if (edit.has_unpublish()) {
     return UnfinishCycles(draft_, draft_.now().Find(ArrayId{edit.unpublish().array()})->spec.name);
   } else if (edit.has_retain()) {
@@ -135,6 +137,28 @@ Status DatasetEditor::TakeOldRetention() {
   return {};
 }
 
+// A client of 0.4.0 takes an inner group of the same length for a part of the run above, unless the
+// log has marked it, as only level 4 did.
+Status DatasetEditor::CheckOldDrops() const {
+  const CatalogTree tree(draft_.now());
+  Cover cover(tree);
+  std::map<std::string, std::set<std::string>> common;  // By dimension.
+  for (const std::uint64_t id : old_dropping_) {
+    const auto array = draft_.now().Find(ArrayId{id});
+    const std::string group = array ? ParentOf(array->spec.name) : "";
+    if (group.empty()) continue;
+    const std::set<std::string> coverers = cover.CoverersOf(group, array->spec.order);
+    std::set<std::string>& all = common.try_emplace(array->spec.order, coverers).first->second;
+    std::erase_if(all, [&coverers](const std::string& one) { return !coverers.contains(one); });
+    if (!all.empty()) continue;
+    return Error(Code::kInvalidArgument,
+                 "no group covers both '{}' and the others whose steps are dropped, so nothing was "
+                 "freed; members are declared now, so upgrade this client or call set_members",
+                 group);
+  }
+  return {};
+}
+
 Result<Expiry> DatasetEditor::Settle(std::set<ArrayId> moved) {
   UPWELL_LET(regrouped, SettleRuns(draft_, rights_));
   const std::set<std::string> declaring = NamesOf(with_cycles_);
@@ -142,6 +166,7 @@ Result<Expiry> DatasetEditor::Settle(std::set<ArrayId> moved) {
   regrouped.merge(NamesOf(with_members_));
   for (const std::string& name : NamesOf(restored_)) UPWELL_TRY(KeepRestored(draft_, name));
   UPWELL_TRY(TakeOldRetention());
+  UPWELL_TRY(CheckOldDrops());
   UPWELL_TRY(AssignWindows(draft_, NamesOf(with_window_), regrouped));
   UPWELL_LET(expiring, NoteFinishedCycles(draft_, declaring, regrouped));
   if (!restored_.empty()) return Expiry();

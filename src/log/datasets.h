@@ -40,6 +40,7 @@ class DatasetEditor {
   std::uint64_t IdOfGroup(const std::string& group) const;
   std::set<std::string> NamesOf(const Ids& ids) const;
   Status TakeOldRetention();
+  Status CheckOldDrops() const;
 
   CatalogDraft& draft_;
   const Rights& rights_;
@@ -47,7 +48,7 @@ class DatasetEditor {
   Ids with_members_, with_window_, with_cycles_, restored_;
   // A client of 0.4.0 sets the attributes itself, and names each array that is to have the window.
   // So does a restore.
-  Ids old_windows_, old_windows_ended_, old_cycles_, old_retaining_;
+  Ids old_windows_, old_windows_ended_, old_cycles_, old_retaining_, old_dropping_;
 };
 
 }  // namespace upwell

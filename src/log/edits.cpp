@@ -363,6 +363,7 @@ class Editor {
         Attributes attributes = array.attributes.Unpack();
         UPWELL_TRY(update(attributes));
         array.attributes = PackedAttributes(attributes);
+        NoteNewMarkers(state_, *catalog_.Find(array.id()), array);
         if (ChangesMeaning(*catalog_.Find(array.id()), array)) draft_.EndName(array.spec.name);
         return Status();
       });

@@ -97,6 +97,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   EncodeRuns(entry.steps.rewritten, out->mutable_rewritten());
   out->set_restarts(entry.steps.restarts);
   out->set_window_group(entry.window_group);
+  out->set_marked_at(Raw(entry.marked_at));
   out->set_own_window(entry.own_window);
   out->set_late(entry.steps.late);
   EncodeRuns(entry.steps.unlabelled, out->mutable_unlabelled());
@@ -221,7 +222,8 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                 .unlabelled = DecodeRuns(entry.unlabelled()),
                 .withdrawals = std::move(withdrawals)},
       .window_group = entry.window_group(),
-      .own_window = entry.own_window()};
+      .own_window = entry.own_window(),
+      .marked_at = Version{entry.marked_at()}};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

@@ -120,6 +120,13 @@ Status CheckRoundedArrays(const LogState& state, const Catalog& after,
   return {};
 }
 
+void NoteNewMarkers(const LogState& state, const ArrayEntry& old, ArrayEntry& array) {
+  if (state.level >= Level::kRelease05 && array.spec.keep_bits &&
+      !std::ranges::includes(SparedIn(old).markers, SparedIn(array).markers)) {
+    array.marked_at = state.version;
+  }
+}
+
 void NoteRounding(const Rounding& rounding, pb::Part& part) {
   const SparedCells& spared = rounding.spared();
   part.mutable_spared_markers()->Assign(spared.markers.begin(), spared.markers.end());
@@ -136,14 +143,10 @@ Status RoundedWriteChecker::Check(Level level, const ArrayEntry& array, const pb
   return RoundedTooEarly(array);
 }
 
-Status RoundedWriteChecker::CheckTicket(const LogState& state, const ArrayEntry& array,
+Status RoundedWriteChecker::CheckTicket(Version began, const ArrayEntry& array,
                                         const pb::Part& part) {
-  if (state.level < Level::kRelease05 || !array.spec.keep_bits || !part.spared_markers().empty())
-    return {};
-  const auto old = state.catalog->Find(array.id());
-  if (!old || old->attributes.digest() == array.attributes.digest()) return {};
-  const bool gains = !std::ranges::includes(SparedIn(*old).markers, SparedIn(array).markers);
-  return gains ? RoundedTooEarly(array) : Status();
+  return part.spared_markers().empty() && array.marked_at > began ? RoundedTooEarly(array)
+                                                                  : Status();
 }
 
 }  // namespace upwell

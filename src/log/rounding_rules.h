@@ -17,6 +17,9 @@ bool MustStayExact(const Catalog& catalog, const ArrayEntry& array);
 Status CheckRoundedArrays(const LogState& state, const Catalog& after,
                           const std::set<ArrayId>& edited);
 
+// Call when the change that `state` is applying has edited the attributes of `old` into `array`.
+void NoteNewMarkers(const LogState& state, const ArrayEntry& old, ArrayEntry& array);
+
 // Tells the log what the part's cells were rounded for. One part speaks for all of its array.
 void NoteRounding(const Rounding& rounding, pb::Part& part);
 
@@ -26,8 +29,8 @@ class RoundedWriteChecker {
  public:
   Status Check(Level level, const ArrayEntry& array, const pb::Part& part);
   // For a ticket's first part of an array. A client of 0.4.0 notes nothing, but it cannot have
-  // spared a marker that the array gains in this very commit. `state` is from before that.
-  static Status CheckTicket(const LogState& state, const ArrayEntry& array, const pb::Part& part);
+  // spared a marker that the array has gained since the commit's cells `began` to be staged.
+  static Status CheckTicket(Version began, const ArrayEntry& array, const pb::Part& part);
 
  private:
   std::map<ArrayId, SparedCells> needed_;  // Thousands of parts may write one array.

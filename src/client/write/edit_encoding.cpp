@@ -72,6 +72,7 @@ void EncodeSteps(std::uint64_t array, std::int64_t start, std::int64_t stop, pb:
 
 Status EncodeKind(const edit::Drop& edit, pb::Edit& out) {
   EncodeSteps(edit.array, edit.start, edit.stop, *out.mutable_drop());
+  out.mutable_drop()->set_is_declared(true);
   return {};
 }
 

@@ -89,6 +89,23 @@ TEST_F(OldClients, AMemberThatEndsItsWindowKeepsItsNewVariablesToo) {
   EXPECT_EQ(Dropped("e/b/v"), 8);
 }
 
+TEST_F(OldClients, ADropOverANestIsRefusedUnlessThatIsAMember) {
+  for (const char* name : {"g/time", "g/v", "g/nest/time", "g/nest/v"}) Create(name, 3);
+  const auto drop = [this] {
+    pb::Record record = NewChange();
+    for (const char* name : {"g/v", "g/nest/v"}) {
+      pb::Edit::Steps& steps = *record.mutable_change()->add_edits()->mutable_drop();
+      steps.set_array(Raw(state().catalog->names.at(name)));
+      steps.set_stop(1);
+    }
+    return Append(record);
+  };
+  EXPECT_THAT(drop().message(), HasSubstr("set_members"));
+  SetMembers("g", "nest");
+  EXPECT_TRUE(drop().ok());
+  EXPECT_EQ(Dropped("g/nest/v"), 1);
+}
+
 TEST_F(OldClients, RetainingCyclesIsRefusedWithTheDeletesThatItGuessed) {
   for (const char* name : {"f/1/v", "f/2/v"}) Create(name, 1);
   pb::Record record = NewChange();

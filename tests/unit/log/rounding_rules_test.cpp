@@ -49,6 +49,7 @@ class RoundingRules : public ::testing::TestWithParam<Level>, public TestLog {
     auto* edit = record.mutable_change()->add_edits()->mutable_set_attributes();
     edit->set_array(Raw(rounded));
     Encode(Attributes{{key, value}}, edit->mutable_set());
+    if (staged_at) record.mutable_change()->set_began(Raw(*staged_at));
     pb::Change& ticket = *record.mutable_change()->add_prepared();
     ticket = NewChange().change();
     for (const std::int64_t step : {0, 1}) {
@@ -73,6 +74,7 @@ class RoundingRules : public ::testing::TestWithParam<Level>, public TestLog {
   MemberId second = Register(2);
   ArraySpec spec = *CompleteSpec(
       {.name = "g/a", .shape = {4}, .dtype = "float32", .dims = {"time"}, .keep_bits = 8});
+  std::optional<Version> staged_at;  // Of the tickets, if not just before their commit.
   ArrayId rounded{};
 };
 
@@ -94,6 +96,14 @@ TEST_P(RoundingRules, AWriteMustHaveSparedTheMarkers) {
 // A client of 0.4.0 does not say what it has spared.
 TEST_P(RoundingRules, AnOldTicketMayNotCommitWithANewMarker) {
   EXPECT_EQ(CommitTicket(Rounding(), "missing_value", "1e20").code(), Verdict());
+  EXPECT_EQ(CommitTicket(Rounding(), "long_name", R"("sea")").message(), "");
+}
+
+TEST_P(RoundingRules, AnOldTicketMayNotFollowANewMarker) {
+  staged_at = state().version;
+  ASSERT_TRUE(Set(rounded, "missing_value", "1e20").ok());
+  EXPECT_EQ(CommitTicket(Rounding(), "long_name", R"("sea")").code(), Verdict());
+  staged_at = state().version;
   EXPECT_EQ(CommitTicket(Rounding(), "long_name", R"("sea")").message(), "");
 }
 
