@@ -42,12 +42,12 @@ def upgraded(tmp_path_factory):
         yield cluster
 
 
-def assert_is_whole(db, root, stored_as=None):
+def assert_is_whole(db, root):
     for name in STORIES:
-        path, then = f"{root}/{name}", f"{stored_as or root}/{name}"
-        assert look(db, path) == SEEN["stored"][then], path
+        path = f"{root}/{name}"
+        assert look(db, path) == SEEN["stored"][path], path
         if name not in ("Cycles", "EnsembleAlongStep"):  # There, 0.4.0 gave a climatology's.
-            assert db[path].latest() == SEEN["latest"][then], path
+            assert db[path].latest() == SEEN["latest"][path], path
 
 
 def assert_goes_on(db, root, name):

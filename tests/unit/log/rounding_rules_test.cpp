@@ -1,7 +1,6 @@
 #include "log/rounding_rules.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "log/prepared.h"
 #include "unit/log/test_log.h"
@@ -50,6 +49,7 @@ class RoundingRules : public ::testing::TestWithParam<Level>, public TestLog {
     auto* edit = record.mutable_change()->add_edits()->mutable_set_attributes();
     edit->set_array(Raw(rounded));
     Encode(Attributes{{key, value}}, edit->mutable_set());
+    if (staged_at) record.mutable_change()->set_began(Raw(*staged_at));
     pb::Change& ticket = *record.mutable_change()->add_prepared();
     ticket = NewChange().change();
     for (const std::int64_t step : {0, 1}) {
@@ -74,6 +74,7 @@ class RoundingRules : public ::testing::TestWithParam<Level>, public TestLog {
   MemberId second = Register(2);
   ArraySpec spec = *CompleteSpec(
       {.name = "g/a", .shape = {4}, .dtype = "float32", .dims = {"time"}, .keep_bits = 8});
+  std::optional<Version> staged_at;  // Of the tickets, if not just before their commit.
   ArrayId rounded{};
 };
 
@@ -98,10 +99,12 @@ TEST_P(RoundingRules, AnOldTicketMayNotCommitWithANewMarker) {
   EXPECT_EQ(CommitTicket(Rounding(), "long_name", R"("sea")").message(), "");
 }
 
-// Expected to fail. See the README's known issues.
 TEST_P(RoundingRules, AnOldTicketMayNotFollowANewMarker) {
+  staged_at = state().version;
   ASSERT_TRUE(Set(rounded, "missing_value", "1e20").ok());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(CommitTicket(Rounding(), "long_name", "1").ok()), "Commit");
+  EXPECT_EQ(CommitTicket(Rounding(), "long_name", R"("sea")").code(), Verdict());
+  staged_at = state().version;
+  EXPECT_EQ(CommitTicket(Rounding(), "long_name", R"("sea")").message(), "");
 }
 
 TEST_P(RoundingRules, ATicketThatSparedAMarkerMayCommitWithIt) {
