@@ -95,6 +95,11 @@ def put_back(cluster, copy):
     cluster.up()
 
 
+def log_position(array):
+    with array.snapshot() as frozen:
+        return frozen._session.snapshot.info.version
+
+
 def take_copy(cluster, copy):
     cluster.down()
     shutil.copytree(cluster.dir, copy, symlinks=True)
@@ -275,10 +280,12 @@ def test_a_program_writes_on_after_all_disks_are_put_back(cluster, tmp_path, log
         cluster.down()
         cluster.up()
     old[:] = 2
+    reached = log_position(old)
     put_back(cluster, copy)
     other = cluster.connect(timeout=22)["a"]
-    for _ in range(1500 if log == "longer" else 0):
-        other[0, 0] = 1
+    while log == "longer" and log_position(other) < reached + 100:
+        for _ in range(100):
+            other[0, 0] = 1
 
     if first == "old handle":
         refused = pytest.raises(upwell.Unavailable, match="connect again")
