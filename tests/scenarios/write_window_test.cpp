@@ -94,7 +94,7 @@ class AnyWindow : public testing::WithParamInterface<Duration>, public DelayedCo
 INSTANTIATE_TEST_SUITE_P(, AnyWindow, testing::Values<Duration>(1s, 2s, 4s, 9s, 20s));
 
 TEST_P(AnyWindow, LetsACommitStandUntilShortlyBeforeItEnds) {
-  const Duration spared = std::min<Duration>(2s, GetParam() / 2);
+  const Duration spared = std::min<Duration>(2s, GetParam() * 2 / 5);
   EXPECT_THAT(DeliverAfter(GetParam() - spared), Each(pb::CommitResponse::VERDICT_COMMITTED));
 }
 
