@@ -127,8 +127,12 @@ Task<Status> ShardCopier::StoreSets(ShardId shard, const ParityWork& work, bool 
         if (work.sets[i].replaces() && !replacing) co_return Status();
         const Semaphore::Permit permit = co_await memory_.Acquire(
             3 * std::ranges::max(packs, {}, &StoredPack::size_bytes).size_bytes);
-        co_return (co_await StoreSet(destination_index_.pages(), shard, packs, work.generation))
-            .status();
+        PageStore& pages = destination_index_.pages();
+        const Status stored = (co_await StoreSet(pages, shard, packs, work.generation)).status();
+        if (stored.code() != Code::kNoSpace || !work.sets[i].replaces()) co_return stored;
+        const std::string& old_parity = work.sets[i].old_parity;
+        if (old_parity.empty()) co_return Status();  // Joining can wait.
+        co_return (co_await StoreSet(pages, shard, packs, work.generation, old_parity)).status();
       });
 }
 

@@ -87,7 +87,9 @@ Task<> Collector::Run() {
                    Raw(revision), Raw(log_.RootOf(shard).revision));
       const Version spared = SparedBefore();
       const ShardRoot root = recoverable_roots_[Raw(shard)];
-      const Result<Collection> done = co_await index_.CollectGarbage(root, spared);
+      const Freeing freeing =
+          co_await roots_.IsShortOfRoom() ? Freeing::kAll : Freeing::kWorthwhile;
+      const Result<Collection> done = co_await index_.CollectGarbage(root, spared, {}, freeing);
       troubles_.erase(shard);
       // An archive that is away, and a lost index, are reported as such.
       if (done.code() == Code::kIoError || done.code() == Code::kNoSpace) {

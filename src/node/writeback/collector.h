@@ -14,7 +14,11 @@ namespace upwell {
 class Collector {
  public:
   Collector(const LogView& log, const NodeOptions& options, ArchiveIndex& index, RootWriter& roots)
-      : log_(log), options_(options), index_(index), roots_(roots) {}
+      : log_(log),
+        options_(options),
+        index_(index),
+        roots_(roots),
+        recoverable_roots_(roots.recoverable_roots()) {}
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -40,7 +44,7 @@ class Collector {
   const NodeOptions& options_;
   ArchiveIndex& index_;
   RootWriter& roots_;
-  std::vector<ShardRoot> recoverable_roots_;
+  std::vector<ShardRoot>& recoverable_roots_;
   Version freed_by_point_{};  // The recovery point's `last_freed`.
   std::map<std::uint64_t, Spared> spared_;
   std::map<ShardId, Status> troubles_;

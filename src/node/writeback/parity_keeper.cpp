@@ -50,7 +50,13 @@ Task<> ParityKeeper::Run() {
       if (!status.ok()) {
         if (!looks && !std::exchange(shard.has_warned, true))
           spdlog::warn("cannot store parity for shard {}: {}", Raw(id), status.message());
-        shard.work = {};
+        // A later set may be the one that frees room.
+        const bool goes_on = !looks && status.code() == Code::kNoSpace;
+        shard.lacked_room |= goes_on;
+        if (goes_on) shard.work.sets.pop_back();
+        std::erase_if(shard.work.sets, [goes_on](const NewSet& set) {
+          return !goes_on || set.reason != NewSet::Reason::kFrees;
+        });
         shard.due = Now() + kPeriodsAfterFailure * options_.upkeep_period +
                     kRestsPerFailure * (Now() - began);
       }
@@ -86,12 +92,24 @@ void ParityKeeper::UpdateGauge() {
   for (const auto& [id, shard] : shards_) packs_without_parity_now_ += shard.lacking_count;
 }
 
+// A set may give up its parity early only if the plan also covers what the recovery point needs.
+Task<Result<ParityWork>> ParityKeeper::Plan(ShardId id) {
+  if (log_.RootOf(id).pointer.empty()) co_return ParityWork();
+  const bool is_short = shards_.at(id).lacked_room || co_await roots_.IsShortOfRoom();
+  if (is_short && !roots_.recoverable_roots().empty()) {
+    const std::vector<ShardRoot> earlier(1, roots_.recoverable_roots()[Raw(id)]);
+    co_return co_await tiers_.index().PlanParity(log_.RootOf(id), earlier, Freeing::kAll);
+  }
+  UPWELL_CO_LET(work, co_await tiers_.index().PlanParity(log_.RootOf(id)));
+  for (NewSet& set : work.sets) set.old_parity.clear();
+  co_return work;
+}
+
 Task<Status> ParityKeeper::Look(ShardId id) {
   Shard& shard = shards_.at(id);
   woken_.erase(id);
-  const ShardRoot root = log_.RootOf(id);
-  Result<ParityWork> work = ParityWork();
-  if (!root.pointer.empty()) work = co_await tiers_.index().PlanParity(root);
+  Result<ParityWork> work = co_await Plan(id);
+  shard.lacked_room = false;
   UPWELL_CO_TRY(work);
   std::erase_if(shard.unsound, [](const auto& pack) { return pack.second <= Now(); });
   bool mended = false;
@@ -108,8 +126,8 @@ Task<Status> ParityKeeper::Look(ShardId id) {
   shard.lacking_count = 0;
   for (NewSet& set : work->sets) {
     if (!set.replaces()) shard.lacking_count += std::ssize(set.packs);
-    std::erase_if(set.packs,
-                  [&](const StoredPack& pack) { return shard.unsound.contains(pack.id); });
+    const auto is_unsound = [&](const StoredPack& pack) { return shard.unsound.contains(pack.id); };
+    if (std::erase_if(set.packs, is_unsound) > 0) set.old_parity.clear();
   }
   std::erase_if(work->sets, [](const NewSet& set) { return set.packs.empty(); });
   std::ranges::reverse(work->sets);
@@ -121,7 +139,10 @@ Task<Status> ParityKeeper::Look(ShardId id) {
 Task<Status> ParityKeeper::StoreNextSet(ShardId id) {
   Shard& shard = shards_.at(id);
   const NewSet set = shard.work.sets.back();
-  UPWELL_CO_LET(unsound, co_await Store(id, set.packs, shard.work.generation));
+  auto stored = co_await Store(id, set.packs, shard.work.generation);
+  if (stored.code() == Code::kNoSpace && !set.old_parity.empty())
+    stored = co_await Store(id, set.packs, shard.work.generation, set.old_parity);
+  UPWELL_CO_LET(unsound, std::move(stored));
   if (!set.replaces()) shard.lacking_count -= std::ssize(set.packs) - std::ssize(unsound);
   for (const ObjectId& pack : unsound) {
     woken_.insert(id);
@@ -136,12 +157,14 @@ Task<Status> ParityKeeper::StoreNextSet(ShardId id) {
 
 Task<Result<std::vector<ObjectId>>> ParityKeeper::Store(ShardId shard,
                                                         std::vector<StoredPack> packs,
-                                                        std::uint32_t generation) {
+                                                        std::uint32_t generation,
+                                                        std::string old_parity) {
   const std::int64_t largest = std::ranges::max(packs, {}, &StoredPack::size_bytes).size_bytes;
-  UPWELL_CO_TRY(co_await roots_.CheckReserve(largest));
+  if (old_parity.empty()) UPWELL_CO_TRY(co_await roots_.CheckReserve(largest));
   const auto memory = co_await tiers_.memory().Reserve(MemoryUse::kWriteBack, 3 * largest);
-  auto unsound = co_await StoreSet(tiers_.index().pages(), shard, std::move(packs), generation);
-  if (unsound.ok()) tiers_.index().shards_with_new_sets().insert(shard);
+  auto unsound =
+      co_await StoreSet(tiers_.index().pages(), shard, std::move(packs), generation, old_parity);
+  if (unsound.ok() || !old_parity.empty()) tiers_.index().shards_with_new_sets().insert(shard);
   co_return unsound;
 }
 

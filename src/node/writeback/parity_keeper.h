@@ -15,8 +15,8 @@
 namespace upwell {
 
 // Write-back stores new packs with their parity. This makes the other sets: for packs that an older
-// release wrote or whose parity is lost, and in place of sets that are partly dead or too small. It
-// deletes nothing: the collector does, once it sees the new set.
+// release wrote or whose parity is lost, and in place of sets that are partly dead or too small.
+// The collector deletes a set once it sees the new one. Only a full archive cannot wait for that.
 class ParityKeeper {
  public:
   ParityKeeper(const LogView& log, const NodeOptions& options, RootWriter& roots,
@@ -45,16 +45,18 @@ class ParityKeeper {
     ParityWork work;
     std::int64_t lacking_count = 0;
     bool has_warned = false;
+    bool lacked_room = false;                   // For a set, since the last look.
     std::map<ObjectId, MonotonicTime> unsound;  // Packs that are left out of sets until then.
   };
 
   bool MustWait(const NewSet& set) const;
   Task<> MendWhatReadsMeet();
   Task<Status> Rebuild(std::string pack);
+  Task<Result<ParityWork>> Plan(ShardId shard);
   Task<Status> Look(ShardId shard);
   Task<Status> StoreNextSet(ShardId shard);
   Task<Result<std::vector<ObjectId>>> Store(ShardId shard, std::vector<StoredPack> packs,
-                                            std::uint32_t generation);
+                                            std::uint32_t generation, std::string old_parity = {});
   Task<Status> ScrubSet(ShardId shard, SetName set, const ReadPace& pace,
                         std::set<std::string>& sound);
   void UpdateGauge();

@@ -81,6 +81,10 @@ Task<Status> RootWriter::CheckReserve(std::int64_t more_bytes) {
                   "the archive is full, but for the room that it takes to free more");
 }
 
+Task<bool> RootWriter::IsShortOfRoom() {
+  co_return !out_of_room_.empty() || !(co_await CheckReserve(pack_bytes_)).ok();
+}
+
 Task<Status> RootWriter::TryToAdvance(ShardRoot base, std::vector<ReadableView> views,
                                       WriteBack write_back) {
   if (!pauses_[base.shard].expired())

@@ -52,6 +52,11 @@ class RootWriter {
 
   // Fails with kNoSpace unless the archive could take that much more, and still free room.
   Task<Status> CheckReserve(std::int64_t more_bytes = 0);
+  // Whether it could not take one more pack, as far as this node can tell.
+  Task<bool> IsShortOfRoom();
+
+  // Those of the newest recovery point, by shard. Empty until the collector has seen one.
+  std::vector<ShardRoot>& recoverable_roots() { return recoverable_roots_; }
 
   GuardedArchive& archive() const { return archive_; }
   std::int64_t pack_bytes() const { return pack_bytes_; }
@@ -79,6 +84,7 @@ class RootWriter {
   Extra extra_;
   std::map<ShardId, Abandoned> abandoned_;
   std::set<ShardId> out_of_room_;  // When they last tried.
+  std::vector<ShardRoot> recoverable_roots_;
   std::map<ShardId, Pause::weak_type> pauses_;
 };
 

@@ -182,7 +182,8 @@ Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Re
 }
 
 Task<Result<ArchiveIndex::Survey>> ArchiveIndex::FindGarbage(ShardRoot root, Version spare_before,
-                                                             std::vector<ShardRoot> earlier) {
+                                                             std::vector<ShardRoot> earlier,
+                                                             Freeing freeing) {
   std::vector<ShardRoot> roots = std::move(earlier);
   roots.push_back(root);
   const bool is_empty = std::ranges::all_of(roots, &std::string::empty, &ShardRoot::pointer);
@@ -215,7 +216,7 @@ Task<Result<ArchiveIndex::Survey>> ArchiveIndex::FindGarbage(ShardRoot root, Ver
   for (const auto& [object, need] : needed) {
     if (need.is_pack) packs.insert(packs.end(), object);
   }
-  SetPlan sets = PlanSets(root.shard, garbage, packs, is_held, parity_);
+  SetPlan sets = PlanSets(root.shard, garbage, packs, is_held, parity_, freeing);
   if (met_rebuild) co_return Survey{{listed, met_rebuild, std::move(sets.work)}};
   std::erase_if(garbage, [&](const ObjectEntry& entry) {
     // A deposed owner may yet collect by an old root, so a mark stays while it can protect
@@ -231,14 +232,17 @@ Task<Result<ArchiveIndex::Survey>> ArchiveIndex::FindGarbage(ShardRoot root, Ver
                    std::move(garbage)};
 }
 
-Task<Result<ParityWork>> ArchiveIndex::PlanParity(ShardRoot root) {
-  UPWELL_CO_LET(survey, co_await FindGarbage(std::move(root), {}, {}));
+Task<Result<ParityWork>> ArchiveIndex::PlanParity(ShardRoot root, std::vector<ShardRoot> earlier,
+                                                  Freeing freeing) {
+  UPWELL_CO_LET(survey, co_await FindGarbage(std::move(root), {}, std::move(earlier), freeing));
   co_return std::move(survey.collection.parity);
 }
 
 Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version spare_before,
-                                                      std::vector<ShardRoot> earlier) {
-  UPWELL_CO_LET(survey, co_await FindGarbage(std::move(root), spare_before, std::move(earlier)));
+                                                      std::vector<ShardRoot> earlier,
+                                                      Freeing freeing) {
+  UPWELL_CO_LET(survey,
+                co_await FindGarbage(std::move(root), spare_before, std::move(earlier), freeing));
   const std::vector<ObjectEntry>& garbage = survey.garbage;
   const auto remove = [&](std::size_t i) -> Task<Status> {
     UPWELL_CO_TRY(co_await pages_.archive().Remove(garbage[i].name));

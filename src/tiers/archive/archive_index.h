@@ -80,7 +80,8 @@ class ArchiveIndex {
   Task<Result<std::vector<std::string>>> MissingWithoutTwins(ShardRoot root);
 
   // What `CollectGarbage` would say of the sets. It deletes nothing.
-  Task<Result<ParityWork>> PlanParity(ShardRoot root);
+  Task<Result<ParityWork>> PlanParity(ShardRoot root, std::vector<ShardRoot> earlier = {},
+                                      Freeing freeing = Freeing::kWorthwhile);
 
   // The images that were uploaded for those revisions, as far as their packs are
   // there and sound. It needs no root, so it also finds what only a lost log named.
@@ -91,7 +92,8 @@ class ArchiveIndex {
   // hold: see `HoldName` and `Doubt`. Also spares all that the `earlier` roots need, and the rest
   // of each set that protects something: see `PlanSets`.
   Task<Result<Collection>> CollectGarbage(ShardRoot root, Version spare_before = {},
-                                          std::vector<ShardRoot> earlier = {});
+                                          std::vector<ShardRoot> earlier = {},
+                                          Freeing freeing = Freeing::kWorthwhile);
 
   // How the collector and whoever makes sets tell each other of work. Each takes out what it acts
   // on.
@@ -113,7 +115,7 @@ class ArchiveIndex {
     std::vector<ObjectEntry> garbage = {};
   };
   Task<Result<Survey>> FindGarbage(ShardRoot root, Version spare_before,
-                                   std::vector<ShardRoot> earlier);
+                                   std::vector<ShardRoot> earlier, Freeing freeing);
 
   PageStore pages_;
   Semaphore compacting_{0};

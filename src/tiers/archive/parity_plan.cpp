@@ -69,8 +69,8 @@ std::vector<ListedSet> SetsIn(ShardId shard, std::span<const ObjectEntry> listin
 
 SetPlan PlanSets(ShardId shard, std::span<const ObjectEntry> listing,
                  const std::set<ObjectId>& needed_packs,
-                 const std::function<bool(Version revision)>& is_held,
-                 const ParityOptions& options) {
+                 const std::function<bool(Version revision)>& is_held, const ParityOptions& options,
+                 Freeing freeing) {
   std::map<std::uint64_t, StoredPack> objects;
   std::set<std::uint64_t> wanted;
   for (const ObjectEntry& entry : listing) {
@@ -99,9 +99,9 @@ SetPlan PlanSets(ShardId shard, std::span<const ObjectEntry> listing,
       if (!wanted.contains(pack.id.nonce)) dead_bytes += pack.size_bytes;
     }
     if (held) continue;
-    // This reads at most two bytes for each that it frees.
-    if (dead_bytes > 0 && 2 * dead_bytes >= BytesIn(live)) {
-      smaller.push_back({std::move(live), NewSet::Reason::kFrees});
+    // It is worth reading two bytes for each that is freed.
+    if (dead_bytes > 0 && (freeing == Freeing::kAll || 2 * dead_bytes >= BytesIn(live))) {
+      smaller.push_back({std::move(live), NewSet::Reason::kFrees, set.entry->name});
     } else if (live.size() <= kMostPacksOfThinSet && LargestIn(live) >= options.least_pack_bytes) {
       thin.push_back(std::move(live));
     }

@@ -27,6 +27,7 @@ struct NewSet {
 
   std::vector<StoredPack> packs;
   Reason reason = Reason::kProtects;
+  std::string old_parity = {};  // Of a set that frees. No needed pack but these relies on it.
 };
 
 struct ParityWork {
@@ -36,6 +37,9 @@ struct ParityWork {
   std::uint32_t generation = 0;   // For all of those.
   std::vector<ObjectId> missing;  // Needed packs that some set may give back.
 };
+
+// Whether to free each dead pack, or only those that are worth reading the rest of their set for.
+enum class Freeing : std::uint8_t { kWorthwhile, kAll };
 
 struct SetPlan {
   std::set<std::string> parity;     // What must stay.
@@ -48,7 +52,7 @@ struct SetPlan {
 // that the other counts on.
 SetPlan PlanSets(ShardId shard, std::span<const ObjectEntry> listing,
                  const std::set<ObjectId>& needed_packs,
-                 const std::function<bool(Version revision)>& is_held,
-                 const ParityOptions& options);
+                 const std::function<bool(Version revision)>& is_held, const ParityOptions& options,
+                 Freeing freeing = Freeing::kWorthwhile);
 
 }  // namespace upwell
