@@ -79,7 +79,8 @@ Answered<WarmMethod> Inspector::Warm(const pb::WarmRequest& request) {
 Answered<EvictMethod> Inspector::Evict(const pb::EvictRequest& request) {
   Answer<pb::EvictResponse> answer;
   if (request.disk()) {
-    if (request.has_after() && scrubber_.AwaitsParity()) {
+    UPWELL_CO_LET(waits, request.has_after() ? scrubber_.AwaitsParity() : Result<bool>(false));
+    if (waits) {
       co_await Sleep(kSlice);
       answer.message.mutable_after();
       co_return answer;

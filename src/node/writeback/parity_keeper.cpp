@@ -12,16 +12,18 @@ constexpr int kPeriodsAfterFailure = 5;
 constexpr int kRestsPerFailure = 10;
 // Someone may restore a damaged pack at any time.
 constexpr Duration kUnsoundPackRest = 10min;
+constexpr std::size_t kChecksAtOnce = 16;
 
 }  // namespace
 
 ParityKeeper::ParityKeeper(const LogView& log, const NodeOptions& options, RootWriter& roots,
-                           Counters& counters, TierManager& tiers)
+                           Counters& counters, TierManager& tiers, OnDamage on_damage)
     : log_(log),
       options_(options),
       roots_(roots),
       archive_(roots.archive()),
       tiers_(tiers),
+      on_damage_(std::move(on_damage)),
       repaired_packs_(counters["repaired_packs"]),
       repaired_parity_(counters["repaired_parity"]),
       packs_without_parity_now_(counters["packs_without_parity_now"]),
@@ -46,7 +48,18 @@ Task<> ParityKeeper::Run() {
         continue;
       }
       const MonotonicTime began = Now();
-      const Status status = co_await (looks ? Look(id) : StoreNextSet(id));
+      const Version revision = log_.RootOf(id).revision;
+      const bool checks = !looks && !shard.unchecked_packs.empty();
+      const Status status = co_await (looks    ? Look(id)
+                                      : checks ? CheckNextImages(id)
+                                               : StoreNextSet(id));
+      (looks ? shard.look_trouble : shard.work_trouble) = status;
+      // No pack can be told from another until the index has been rebuilt.
+      if (status.code() == Code::kDataLoss && (looks || checks) &&
+          log_.RootOf(id).revision == revision) {
+        shard.has_looked = true;
+        shard.unchecked_packs.clear();
+      }
       if (!status.ok()) {
         if (!looks && !std::exchange(shard.has_warned, true))
           spdlog::warn("cannot store parity for shard {}: {}", Raw(id), status.message());
@@ -63,7 +76,7 @@ Task<> ParityKeeper::Run() {
       UpdateGauge();
       busy |= !shard.work.sets.empty();
       // While others use the archive, it works half of the time.
-      if (!looks) co_await archive_.AwaitIdle(Now() + (Now() - began));
+      if (!looks && !checks) co_await archive_.AwaitIdle(Now() + (Now() - began));
     }
   }
 }
@@ -76,15 +89,34 @@ bool ParityKeeper::MustWait(const NewSet& set) const {
          });
 }
 
-bool ParityKeeper::IsCatchingUp() const {
-  const auto is_behind = [this](ShardId id) {
-    if (!log_.Owns(id)) return false;
-    const auto shard = shards_.find(id);
-    return shard == shards_.end() || shard->second.due == MonotonicTime::min() ||
-           !std::ranges::all_of(shard->second.work.sets, &NewSet::replaces);
-  };
-  return options_.limits.parity.enabled &&
-         (!beyond_repair_.empty() || std::ranges::any_of(log_.SeatedShards(), is_behind));
+Result<bool> ParityKeeper::IsCatchingUp() {
+  if (!options_.limits.parity.enabled) return false;
+  bool is_behind = !beyond_repair_.empty();
+  Status trouble;
+  for (const ShardId id : log_.SeatedShards()) {
+    if (!log_.Owns(id)) continue;
+    const Shard& shard = shards_[id];
+    if (shard.has_looked && shard.unread_count == 0) continue;
+    is_behind = true;
+    const Status& own = shard.look_trouble.ok() ? shard.work_trouble : shard.look_trouble;
+    if (own.ok()) continue;
+    woken_.insert(id);
+    trouble = Error(Code::kUnavailable,
+                    "the cache may have the only sound copy of a chunk until all packs of shard {} "
+                    "have parity: {}",
+                    Raw(id), own.message());
+  }
+  UPWELL_TRY(trouble);
+  return is_behind;
+}
+
+bool ParityKeeper::AwaitsCheck(const ChunkKey& chunk) const {
+  const auto array = log_.state().catalog->FindReadable(chunk);
+  if (!options_.limits.parity.enabled || array == nullptr) return false;
+  const ShardId id = array->layout->ShardOf(chunk);
+  const auto shard = shards_.find(id);
+  return log_.Owns(id) && (shard == shards_.end() || !shard->second.has_looked ||
+                           !shard->second.unchecked_packs.empty());
 }
 
 void ParityKeeper::UpdateGauge() {
@@ -123,16 +155,45 @@ Task<Status> ParityKeeper::Look(ShardId id) {
     woken_.insert(id);
     co_return Status();
   }
-  shard.lacking_count = 0;
+  shard.lacking_count = shard.unread_count = 0;
   for (NewSet& set : work->sets) {
     if (!set.replaces()) shard.lacking_count += std::ssize(set.packs);
     const auto is_unsound = [&](const StoredPack& pack) { return shard.unsound.contains(pack.id); };
     if (std::erase_if(set.packs, is_unsound) > 0) set.old_parity.clear();
+    if (set.replaces()) continue;
+    shard.unread_count += std::ssize(set.packs);
+    if (shard.has_looked) continue;
+    for (const StoredPack& pack : set.packs) shard.unchecked_packs.insert(ObjectName(id, pack.id));
   }
+  shard.has_looked = true;
+  if (shard.unread_count == 0) shard.unchecked_packs.clear();
   std::erase_if(work->sets, [](const NewSet& set) { return set.packs.empty(); });
   std::ranges::reverse(work->sets);
   shard.work = *std::move(work);
   shard.due = shard.unsound.empty() ? kNever : Now() + kUnsoundPackRest;
+  co_return Status();
+}
+
+// This takes as long as the cache is large, and needs no room. Parity takes the whole archive's
+// time.
+Task<Status> ParityKeeper::CheckNextImages(ShardId id) {
+  Shard& shard = shards_.at(id);
+  const auto images = co_await tiers_.index().ImagesAfter(log_.RootOf(id), shard.checked_through);
+  UPWELL_CO_TRY(images);
+  UPWELL_CO_TRY(co_await ForEach(images->size(), kChecksAtOnce, [&](std::size_t i) -> Task<Status> {
+    const ArchivedImage& image = (*images)[i];
+    if (image.size_bytes == 0 || !shard.unchecked_packs.contains(image.object) ||
+        tiers_.disk().VersionOf(image.chunk) != image.version) {
+      co_return Status();
+    }
+    const auto memory = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, image.size_bytes);
+    const Status checked = co_await CheckImage(tiers_.index().pages(), image);
+    if (!IsLoss(checked.code()) && !archive_.Hangs(image.object)) co_return checked;
+    on_damage_(id, image);
+    co_return Status();
+  }));
+  if (images->empty()) shard.unchecked_packs.clear();
+  if (!images->empty()) shard.checked_through = images->back().chunk;
   co_return Status();
 }
 
@@ -151,6 +212,7 @@ Task<Status> ParityKeeper::StoreNextSet(ShardId id) {
     shard.unsound[pack] = Now() + kUnsoundPackRest;
     beyond_repair_.emplace(id, name);
   }
+  if (!set.replaces()) shard.unread_count -= std::ssize(set.packs);
   shard.work.sets.pop_back();
   co_return Status();
 }

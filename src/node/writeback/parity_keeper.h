@@ -1,6 +1,7 @@
 // Keeps each pack of an owner's shards in a whole set, and stores damaged packs again.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -19,13 +20,21 @@ namespace upwell {
 // The collector deletes a set once it sees the new one. Only a full archive cannot wait for that.
 class ParityKeeper {
  public:
+  // Hears of a cached image whose pack has no parity, and cannot give it.
+  using OnDamage = std::function<void(ShardId, const ArchivedImage&)>;
+
   ParityKeeper(const LogView& log, const NodeOptions& options, RootWriter& roots,
-               Counters& counters, TierManager& tiers);
+               Counters& counters, TierManager& tiers, OnDamage on_damage);
 
   Task<> Run();
 
-  // Whether some of its shards may have packs without parity that it has yet to read.
-  bool IsCatchingUp() const;
+  // Whether some of its shards may have packs without parity that it has yet to read. Fails while
+  // it cannot go on with one of those, which it then tries again at once.
+  Result<bool> IsCatchingUp();
+
+  // Whether the chunk may be in a pack without parity, and its archived image has yet to be
+  // checked.
+  bool AwaitsCheck(const ChunkKey& chunk) const;
 
   // Rebuilds the pack from its set, and stores it again. Fails with kDataLoss if no set can give
   // it.
@@ -43,7 +52,14 @@ class ParityKeeper {
   struct Shard {
     MonotonicTime due = MonotonicTime::min();  // For a look.
     ParityWork work;
+    bool has_looked = false;
     std::int64_t lacking_count = 0;
+    std::int64_t unread_count = 0;  // Those of them that are not known to be damaged.
+    // The first look finds these. Their cached images are checked before any set is made.
+    std::set<std::string> unchecked_packs;
+    ChunkKey checked_through;
+    Status look_trouble;
+    Status work_trouble;
     bool has_warned = false;
     bool lacked_room = false;                   // For a set, since the last look.
     std::map<ObjectId, MonotonicTime> unsound;  // Packs that are left out of sets until then.
@@ -54,6 +70,7 @@ class ParityKeeper {
   Task<Status> Rebuild(std::string pack);
   Task<Result<ParityWork>> Plan(ShardId shard);
   Task<Status> Look(ShardId shard);
+  Task<Status> CheckNextImages(ShardId shard);
   Task<Status> StoreNextSet(ShardId shard);
   Task<Result<std::vector<ObjectId>>> Store(ShardId shard, std::vector<StoredPack> packs,
                                             std::uint32_t generation, std::string old_parity = {});
@@ -66,6 +83,7 @@ class ParityKeeper {
   RootWriter& roots_;
   GuardedArchive& archive_;
   TierManager& tiers_;
+  const OnDamage on_damage_;
   std::int64_t& repaired_packs_;
   std::int64_t& repaired_parity_;
   std::int64_t& packs_without_parity_now_;

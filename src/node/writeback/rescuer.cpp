@@ -23,7 +23,8 @@ Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& /*runt
       repaired_images_(counters["repaired_images"]),
       tiers_(tiers),
       roots_(roots),
-      parity_(log, options, roots, counters, tiers) {
+      parity_(log, options, roots, counters, tiers, std::bind_front(&Rescuer::Note, this)) {
+  tiers.disk().EvictLast(std::bind_front(&ParityKeeper::AwaitsCheck, &parity_));
   roots.AddToEachWriteBack(std::bind_front(&Rescuer::AddCopies, this));
   tiers.disk().Protect([this](const ChunkKey& chunk) {
     return HasCase(chunk) || log_.state().damaged.contains({chunk, Version{}, LostPiece::kImage});

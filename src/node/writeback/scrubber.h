@@ -53,8 +53,8 @@ class Scrubber {
   Task<Status> RecheckChunk(ShardId shard, ChunkKey chunk);
 
   // Whether packs that have no parity are still being read. Until then, a cached block may be the
-  // only sound copy without anybody knowing.
-  bool AwaitsParity() const { return parity_.IsCatchingUp(); }
+  // only sound copy without anybody knowing. Fails while that cannot go on.
+  Result<bool> AwaitsParity() const { return parity_.IsCatchingUp(); }
 
  private:
   Task<> ScrubJournal();

@@ -32,6 +32,8 @@ constexpr std::size_t kMovesInFlight = 8;
 // A turn of a walk over all blocks takes under a millisecond.
 constexpr std::size_t kVisitsPerTurn = 8192;
 constexpr std::size_t kVisitsPerDrop = 32;
+// After passing over this many victims that await a check, a put gives up.
+constexpr int kMaxPassedOver = 64;
 
 constexpr Duration kReopenInterval = 1s;
 constexpr Duration kSaveInterval = 2s;
@@ -82,6 +84,10 @@ struct DiskCache::State {
     for (const Extent& extent : extents) space.Free(extent);
   }
 
+  bool AwaitsCheck(const ChunkKey& chunk) const {
+    return Find(chunk)->serial <= last_adopted && awaits_check(chunk);
+  }
+
   bool HasFreeRow() const { return std::ssize(entries) < std::min(limits.block_count, most_rows); }
 
   // `visit` gives whether it dropped the block. Other tasks run between the calls.
@@ -103,6 +109,7 @@ struct DiskCache::State {
 
   Hooks hooks;
   std::function<bool(const ChunkKey&)> is_last_copy = [](const ChunkKey&) { return false; };
+  std::function<bool(const ChunkKey&)> awaits_check = [](const ChunkKey&) { return false; };
   CacheFiles files;
   std::int64_t capacity;
   CacheFiles::Limits limits;
@@ -116,8 +123,9 @@ struct DiskCache::State {
   ExtentAllocator space;
   absl::btree_map<ChunkKey, Entry> entries;
   absl::btree_set<ChunkKey> spares;
-  absl::btree_set<ChunkKey> withheld;  // Last copies, which the hooks take to be gone.
+  absl::btree_set<ChunkKey> withheld;  // Victims that stay, which the hooks take to be gone.
   std::uint64_t changes = 0;
+  std::uint64_t last_adopted = 0;  // The serial.
   Semaphore writing{kMaxWritingBytes};
   Semaphore resizing{1};
   Scope scope;
@@ -164,6 +172,7 @@ void DiskCache::State::Adopt(ListedBlock listed) {
     claimed.push_back(extent);
   }
   Publish(listed.chunk, std::move(listed.block));
+  last_adopted = changes;
 }
 
 void DiskCache::State::Publish(const ChunkKey& chunk, CachedBlock block) {
@@ -183,18 +192,19 @@ bool DiskCache::State::Drop(ChunkKey chunk) {
   return true;
 }
 
-// A last copy is handed back to the hooks by `KeepFiles`.
+// A victim that stays is handed back to the hooks by `KeepFiles`.
 std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes) {
   if (size_bytes > space.limit_bytes()) return std::nullopt;
   const std::int64_t most_free = size_bytes + (space.limit_bytes() / kMaxSlackDivisor);
-  while (true) {
+  for (int passed_over = 0;;) {
     if (HasFreeRow()) {
       const std::size_t max_extents =
           space.free_bytes() < most_free ? kFewExtents + (size_bytes / kLongExtentBytes) : SIZE_MAX;
       if (auto extents = space.Allocate(size_bytes, max_extents)) return extents;
     }
     const std::optional<ChunkKey> victim = spares.empty() ? hooks.victim() : *spares.begin();
-    if (victim && Find(*victim) != nullptr && is_last_copy(*victim)) {
+    if (victim && Find(*victim) != nullptr && (is_last_copy(*victim) || AwaitsCheck(*victim))) {
+      if (!is_last_copy(*victim) && ++passed_over > kMaxPassedOver) return std::nullopt;
       spares.erase(*victim);
       if (withheld.insert(*victim).second) hooks.dropped(*victim);
       continue;
@@ -337,7 +347,7 @@ Task<> DiskCache::State::KeepFiles() {
   for (std::uint64_t saved = changes;;) {
     co_await Sleep(kSaveInterval + (std::ssize(entries) * kSaveIntervalPerBlock));
     absl::erase_if(withheld, [this](const ChunkKey& chunk) {
-      if (is_last_copy(chunk)) return false;
+      if (is_last_copy(chunk) || AwaitsCheck(chunk)) return false;
       hooks.stored(chunk, Find(chunk)->block.size_bytes);
       return true;
     });
@@ -424,6 +434,10 @@ void DiskCache::Protect(std::function<bool(const ChunkKey&)> is_last_copy) {
 
 bool DiskCache::IsProtected(const ChunkKey& chunk) const {
   return state_->Find(chunk) != nullptr && state_->is_last_copy(chunk);
+}
+
+void DiskCache::EvictLast(std::function<bool(const ChunkKey&)> awaits_check) {
+  state_->awaits_check = std::move(awaits_check);
 }
 
 void DiskCache::Drop(const ChunkKey& chunk) { state_->Drop(chunk); }

@@ -52,6 +52,9 @@ class DiskCache {
   // While `is_last_copy` holds for a chunk, its block is not evicted, and `DropIf` passes it over.
   void Protect(std::function<bool(const ChunkKey&)> is_last_copy);
   bool IsProtected(const ChunkKey& chunk) const;
+  // While `awaits_check` holds for a chunk whose block is from an earlier run, `Put` evicts others
+  // or stores nothing. `SetCapacity` may still drop it, so that writers never wait for a check.
+  void EvictLast(std::function<bool(const ChunkKey&)> awaits_check);
 
   void Drop(const ChunkKey& chunk);
   // Lets other tasks run as it goes.
