@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <map>
 
@@ -12,17 +13,20 @@
 namespace upwell {
 namespace {
 
-// A stamp is an empty object.
-std::string StampName(const BackupMoment& moment) {
-  return fmt::format("{}upwell-moment-{}-{}-{}", kBackupFolder, Raw(moment.taken_at),
-                     Raw(moment.version), moment.made_unix_s);
+// A stamp is an empty object. Releases before 0.5.0 store and know only its first copy.
+Copies StampCopies(const BackupMoment& moment) {
+  const std::string name = fmt::format("{}{}-{}-{}", kStampPrefix, Raw(moment.taken_at),
+                                       Raw(moment.version), moment.made_unix_s);
+  return {name, name + ".copy"};
 }
 
+// Once for each copy.
 Task<Result<std::vector<BackupMoment>>> ListStamps(Archive& backup) {
   UPWELL_CO_LET(entries, co_await backup.List(std::string(kBackupFolder)));
   std::vector<BackupMoment> stamps;
   for (const ObjectEntry& entry : entries) {
-    const std::vector<std::string> parts = absl::StrSplit(entry.name, '-');
+    const std::vector<std::string> parts =
+        absl::StrSplit(absl::StripSuffix(entry.name, ".copy"), '-');
     std::uint64_t taken_at = 0;
     std::uint64_t version = 0;
     std::int64_t made_unix_s = 0;
@@ -31,7 +35,7 @@ Task<Result<std::vector<BackupMoment>>> ListStamps(Archive& backup) {
       continue;
     }
     const BackupMoment moment{Version{taken_at}, Version{version}, made_unix_s};
-    if (StampName(moment) == entry.name) stamps.push_back(moment);
+    if (std::ranges::count(StampCopies(moment), entry.name) > 0) stamps.push_back(moment);
   }
   co_return stamps;
 }
@@ -101,7 +105,7 @@ Task<Result<std::vector<BackupMoment>>> ListMoments(Archive& backup) {
 Task<Status> StampMoment(Archive& backup, BackupMoment moment) {
   UPWELL_CO_LET(stamps, co_await ListStamps(backup));
   if (std::ranges::count(stamps, moment.taken_at, &BackupMoment::taken_at) > 0) co_return Status();
-  co_return co_await backup.Put(StampName(moment), {});
+  co_return co_await PutCopies(backup, StampCopies(moment), {});
 }
 
 Task<Result<std::vector<BackupMoment>>> ExpireMoments(Archive& backup, Version newest, int keep) {
@@ -119,8 +123,12 @@ Task<Result<std::vector<BackupMoment>>> ExpireMoments(Archive& backup, Version n
   UPWELL_CO_LET(stamps, co_await ListStamps(backup));
   for (const BackupMoment& stamp : stamps) {
     if (stamp.taken_at < newest &&
-        std::ranges::count(kept, stamp.taken_at, &BackupMoment::taken_at) == 0)
-      UPWELL_CO_TRY(co_await backup.Remove(StampName(stamp)));
+        std::ranges::count(kept, stamp.taken_at, &BackupMoment::taken_at) == 0) {
+      for (const std::string& copy : StampCopies(stamp))
+        UPWELL_CO_TRY(co_await backup.Remove(copy));
+    } else if (std::ranges::count(stamps, stamp.taken_at, &BackupMoment::taken_at) == 1) {
+      UPWELL_CO_TRY(co_await PutCopies(backup, StampCopies(stamp), {}));
+    }
   }
   co_return kept;
 }

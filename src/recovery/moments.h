@@ -11,6 +11,7 @@
 namespace upwell {
 
 inline constexpr std::string_view kBackupFolder = "backup/";
+inline constexpr std::string_view kStampPrefix = "backup/upwell-moment-";
 
 struct BackupMoment {
   Version taken_at{};            // Names its recovery point.
@@ -26,7 +27,8 @@ Task<Result<std::vector<BackupMoment>>> ListMoments(Archive& backup);
 // Call only while holding the backup's lock, and once the point is stored.
 Task<Status> StampMoment(Archive& backup, BackupMoment moment);
 
-// Removes the points before `newest` but for the last `keep - 1` moments, and gives those.
+// Removes the points before `newest` but for the last `keep - 1` moments, and gives those. A
+// stamp that stays, and has lost one of its two copies, is stored again.
 Task<Result<std::vector<BackupMoment>>> ExpireMoments(Archive& backup, Version newest, int keep);
 
 // The backup as it was when that moment was its newest. It is only for reading.
