@@ -45,8 +45,21 @@ std::string LabelOf(const pb::Found& found) {
   return fmt::format("{}{:016x}-{:016x}", kBackupFolder, found.cluster_id(), found.life());
 }
 
+// Only a backup has stamps, and its point says whose it is.
+Task<Result<bool>> HasLostItsLabel(Archive& destination, std::span<const ObjectEntry> entries,
+                                   const pb::Found& found) {
+  const auto is_stamp = [](const ObjectEntry& entry) {
+    return entry.name.starts_with(kStampPrefix);
+  };
+  if (std::ranges::none_of(entries, is_stamp)) co_return false;
+  const Result<Point> point = co_await NewestPoint(destination);
+  if (point.code() == Code::kNotFound || point.code() == Code::kDataLoss) co_return false;
+  UPWELL_CO_TRY(point);
+  co_return LabelOf(point->state.found) == LabelOf(found);
+}
+
 // A backup deletes what its predecessor no longer needs, which would ruin any other archive. Gives
-// whether the destination is unused.
+// whether the destination lacks its marker or its label.
 Task<Result<bool>> CheckDestination(Archive& destination, const pb::Found& found) {
   UPWELL_CO_LET(markers, co_await ReadMarkers(destination, found.cluster_id()));
   const Result<RecoveryPoints> points = co_await RecoveryPoints::List(destination);
@@ -58,14 +71,18 @@ Task<Result<bool>> CheckDestination(Archive& destination, const pb::Found& found
       (labelled ? unmarked || markers.owner.ok() : unmarked && !points.ok())) {
     co_return unmarked;
   }
+  if (markers.pulses.empty() && markers.owner.ok()) {
+    UPWELL_CO_LET(is_ours, co_await HasLostItsLabel(destination, labels, found));
+    if (is_ours) co_return true;
+  }
   co_return Error(Code::kAlreadyExists,
                   "the destination is a cluster's archive, or a backup of another cluster or from "
                   "before a recovery; choose a new one");
 }
 
 Task<Status> ClaimDestination(Archive& destination, const pb::Found& found) {
-  const Result<bool> unused = co_await CheckDestination(destination, found);
-  if (!unused.ok() || !*unused) co_return unused.status();
+  const Result<bool> unclaimed = co_await CheckDestination(destination, found);
+  if (!unclaimed.ok() || !*unclaimed) co_return unclaimed.status();
   UPWELL_CO_TRY(co_await destination.Put(LabelOf(found), {}));
   co_return co_await destination.Put(MarkerName(found.cluster_id()), {});
 }
