@@ -181,12 +181,12 @@ Task<Status> ShardCopier::CopyObject(ShardId shard, ObjectId object,
   co_return Status();
 }
 
-// A bad object of pages is taken from its twin, and a bad pack from the rest of its set.
+// A bad object of pages is taken from its twin, and a bad pack from the rest of its set. So is one
+// that cannot be read, since a gateway reports a lost object just as it does an outage.
 Task<Result<ShardCopier::Contents>> ShardCopier::ReadOriginal(
     ShardId shard, const std::string& name, const ObjectSizes& originals,
     const std::vector<SealedBlock>& blocks) {
   const Result<Contents> original = co_await Read(source_, name, originals, blocks);
-  if (!original.ok() && original.code() != Code::kIoError) co_return original;
   if (blocks.empty()) co_return original;
   const bool sound = original.ok() && original->sound;
   if (std::ranges::all_of(blocks,
@@ -204,7 +204,7 @@ Task<Result<ShardCopier::Contents>> ShardCopier::ReadOriginal(
     if (co_await Compute(runtime_, SizeOf(original->bytes), std::move(check))) co_return original;
   }
   const Result<Bytes> rebuilt = co_await source_parity_.RebuildPack(name);
-  if (sound && !rebuilt.ok()) co_return original;
+  if ((sound || !original.ok()) && !rebuilt.ok()) co_return original;
   if (IsLoss(rebuilt.code())) co_return original;
   UPWELL_CO_TRY(rebuilt);
   co_return Contents{*rebuilt, HoldsBlocks(*rebuilt, blocks)};

@@ -22,10 +22,10 @@ Task<Result<Bytes>> ReadSoundBlock(Runtime& runtime, Archive& archive, const Arc
     UPWELL_CO_TRY(co_await Compute(runtime, image.size_bytes, std::move(check)));
     co_return block;
   });
-  if (!IsLoss(read.code()) && read.code() != Code::kIoError) co_return read;
+  if (read.ok()) co_return read;
   ParityReader parity(runtime, archive);
   const Result<Bytes> rebuilt = co_await parity.RebuildBlock(image);
-  co_return IsLoss(rebuilt.code()) ? read : rebuilt;
+  co_return rebuilt.ok() || (IsLoss(read.code()) && !IsLoss(rebuilt.code())) ? rebuilt : read;
 }
 
 }  // namespace

@@ -128,6 +128,9 @@ class ScheduledArchive : public Archive {
   LoadScheduler& scheduler() { return scheduler_; }
   const LoadScheduler& scheduler() const { return scheduler_; }
 
+  // Whether it `Hangs` with errors. One that is only late may be on tape, like the rest of its set.
+  virtual bool KeepsFailing(const std::string& /*name*/) const { return false; }
+
   // As `List`, but it also works on an archive that takes no writes, where the listing may not be
   // its own. Nothing may be deleted on its word.
   virtual Task<Result<std::vector<ObjectEntry>>> ListToRead(std::string folder) {

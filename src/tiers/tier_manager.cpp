@@ -166,7 +166,8 @@ Task<Result<Bytes>> TierManager::GetHedged(std::string object, std::int64_t offs
 
 Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where, bool merge) {
   const Result<Bytes> block = co_await ReadBlock(chunk, where, merge);
-  if (!IsLoss(block.code())) co_return block;
+  if (block.ok() || (!IsLoss(block.code()) && !archive_.KeepsFailing(where.object)))
+    co_return block;
   where.chunk = chunk;
   const Result<Bytes> rebuilt = co_await parity_.RebuildBlock(where);
   if (!rebuilt.ok()) co_return IsLoss(rebuilt.code()) ? block : rebuilt;

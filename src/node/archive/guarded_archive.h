@@ -31,6 +31,9 @@ class GuardedArchive final : public ScheduledArchive {
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   bool Hangs(const std::string& name) const override { return !hung_reads_.Check(name).ok(); }
+  bool KeepsFailing(const std::string& name) const override {
+    return hung_reads_.KeepsFailing(name);
+  }
   Duration longest_hang() const override { return hung_reads_.longest_hang(); }
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Result<std::vector<ObjectEntry>>> ListToRead(std::string folder) override;

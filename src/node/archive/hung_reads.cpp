@@ -27,10 +27,16 @@ Task<Result<Bytes>> HungReads::Watch(std::string name, std::int64_t offset, Dura
       refusing_until_ = giving_up_until_;
       co_return CutOff();
     }
-    if (suspects_.try_emplace(name, kNever).second)
-      examinations_.Spawn(Examine(name, offset, patience));
+    Suspect(name, offset, patience);
   }
+  // A gateway reports an object that it has lost just as it does an outage.
+  if (answer.code() == Code::kUnavailable) Suspect(name, offset, patience);
   co_return answer;
+}
+
+void HungReads::Suspect(const std::string& name, std::int64_t offset, Duration patience) {
+  if (suspects_.try_emplace(name, kNever).second)
+    examinations_.Spawn(Examine(name, offset, patience));
 }
 
 // A read may be late for its size, or by bad luck. A probe is a read of one byte.
@@ -48,14 +54,17 @@ Task<> HungReads::Examine(std::string name, std::int64_t offset, Duration patien
         suspects_[name] = Now();
     }
     suspects_[name] = kNever;
+    failing_.erase(name);
   }
   co_await Sleep(patience + kSlownessFactor * (Now() - began));
   suspects_.erase(name);
 }
 
 Task<> HungReads::Probe(std::string name, std::int64_t offset, Future<bool> answered) {
-  while ((co_await store_.Get(name, offset, 1)).code() == Code::kUnavailable)
+  while ((co_await store_.Get(name, offset, 1)).code() == Code::kUnavailable) {
+    failing_.insert(name);
     co_await Sleep(kProbePause);
+  }
   answered.Set(true);
 }
 

@@ -1,8 +1,9 @@
-// Notices the objects whose reads hang while the rest of the archive answers.
+// Notices the objects whose reads hang or keep failing while the rest of the archive answers.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/scope.h"
@@ -26,11 +27,16 @@ class HungReads {
   void GiveUpLateReadsUntil(MonotonicTime end) { giving_up_until_ = end; }
 
   Status Check(const std::string& name) const;
+  // Whether `Check` fails because the object's reads do, and not because they take long.
+  bool KeepsFailing(const std::string& name) const {
+    return failing_.contains(name) && !Check(name).ok();
+  }
   // Names an object that hangs, if one does.
   Status trouble() const;
   Duration longest_hang() const;
 
  private:
+  void Suspect(const std::string& name, std::int64_t offset, Duration patience);
   Task<> Examine(std::string name, std::int64_t offset, Duration patience);
   Task<> Probe(std::string name, std::int64_t offset, Future<bool> answered);
 
@@ -39,6 +45,7 @@ class HungReads {
   MonotonicTime giving_up_until_ = MonotonicTime::min();
   MonotonicTime refusing_until_ = MonotonicTime::min();
   std::map<std::string, MonotonicTime> suspects_;  // And since when each hangs, or `kNever`.
+  std::set<std::string> failing_;                  // The suspects of which a probe has failed.
   Scope examinations_;
 };
 

@@ -286,7 +286,8 @@ Task<Status> ParityKeeper::ScrubSet(ShardId shard, SetName set, const ReadPace& 
   PageStore& pages = tiers_.index().pages();
   const Result<ParityHeader> header = co_await CheckParity(pages, shard, set, pace);
   if (header.code() == Code::kNotFound) co_return Status();
-  if (header.code() == Code::kDataLoss) {
+  if (header.code() == Code::kDataLoss ||
+      (!header.ok() && archive_.KeepsFailing(ParityName(shard, set)))) {
     UPWELL_CO_LET(entries, co_await archive_.List(ShardFolder(shard)));
     std::vector<StoredPack> packs;
     for (const ObjectEntry& entry : entries) {
@@ -303,7 +304,7 @@ Task<Status> ParityKeeper::ScrubSet(ShardId shard, SetName set, const ReadPace& 
   for (const SetMember& member : header->members) {
     const std::string name = ObjectName(shard, member.pack);
     Status status = co_await CheckMember(pages, shard, member, pace);
-    if (IsLoss(status.code())) status = co_await Mend(name);
+    if (IsLoss(status.code()) || archive_.KeepsFailing(name)) status = co_await Mend(name);
     if (status.ok()) sound.insert(name);
     if (!IsLoss(status.code())) UPWELL_CO_TRY(status);
   }
