@@ -127,8 +127,9 @@ Task<Result<Bytes>> PageStore::Fetch(ShardId shard, BlockPlace place, std::uint6
 Task<Result<Bytes>> PageStore::FetchEither(ShardId shard, PageRef ref, std::int64_t size_bytes) {
   Bytes block;
   Result<Bytes> page = co_await Fetch(shard, ref.place, ref.seal, size_bytes, &block);
-  const bool twin_may_help =
-      page.code() != Code::kUnavailable || archive_.Hangs(ObjectName(shard, ref.place.object));
+  // Only a node, which keeps copies, can tell an outage from one object that does not answer.
+  const bool twin_may_help = page.code() != Code::kUnavailable || copies_ == nullptr ||
+                             archive_.Hangs(ObjectName(shard, ref.place.object));
   if (!page.ok() && twin_may_help && ref.twin.size_bytes > 0) {
     ++twin_loads_;
     Result<Bytes> twin = co_await Fetch(shard, ref.twin, ref.seal, size_bytes, &block);
