@@ -75,6 +75,18 @@ def test_packs_without_parity_get_it(make_cluster):
     assert np.array_equal(cluster.connect()["a"][:], CELLS)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for an older copy")
+def test_write_back_goes_on_without_the_latest_pulse(make_cluster):
+    cluster = store(make_cluster)
+    cluster.down()
+    # The newest may have been stored but not logged.
+    for pulse in sorted(cluster.dir.glob("archive/cluster/*-*"))[-2:]:
+        pulse.unlink()
+    cluster.up()
+    cluster.connect()["a"][0] = 1
+    assert cluster.run("flush", "--timeout=10s", check=False).returncode == 0
+
+
 def test_full_caches_take_over_from_a_node_that_stops_while_the_archive_is_away(make_cluster):
     steps, hot = 210, range(170, 210)
     cluster = make_cluster(nodes=3, disk="64MiB", memory="128MiB", shards=6)

@@ -162,6 +162,37 @@ TEST_F(Backups, KeepTheLastMomentsWholeAndFreeTheRest) {
   EXPECT_EQ(destination.objects.size(), objects_of_one);
 }
 
+TEST_F(Backups, LoseNoMomentWithAnyOneEmptyObject) {
+  destination.is_backup = true;
+  const auto clock = [&] { return world.now() / 1s; };
+  std::vector<Version> made;
+  for (int day = 0; day < 2; ++day, Rewrite()) made.push_back(Run({.read_unix_s = clock})->version);
+  const auto sound = destination.objects;
+  const std::int64_t first_unix_s = world.Run(ListMoments(destination))->back().made_unix_s;
+  for (const auto& [name, bytes] : sound) {
+    if (!bytes.empty()) continue;
+    SCOPED_TRACE(name);
+    destination.objects = sound;
+    destination.objects.erase(name);
+    EXPECT_EQ(SoundMoments(), made);
+    ASSERT_EQ(Run({.read_unix_s = clock}).status().message(), "");
+    EXPECT_THAT(destination.objects, testing::IsSupersetOf(sound));
+    EXPECT_EQ(world.Run(ListMoments(destination))->back().made_unix_s, first_unix_s);
+  }
+}
+
+TEST_F(Backups, OneWithoutItsLabelIsStillRefusedToAnotherCluster) {
+  ASSERT_TRUE(Run({.read_unix_s = [] { return 1; }}).ok());
+  std::erase_if(destination.objects, [](const auto& object) {
+    return object.second.empty() && !object.first.starts_with("backup/upwell-moment");
+  });
+  Scenario other(Scenario::Nodes(3), /*seed=*/2);
+  other.world.Run(other.testbed.Flush());
+  SimArchive copy(other.world);
+  copy.objects = destination.objects;
+  EXPECT_EQ(other.world.Run(BackUp(other.testbed.client, copy)).code(), Code::kAlreadyExists);
+}
+
 TEST_F(Backups, DamageInTheArchiveFailsItAndLeavesTheLastOneWhole) {
   const Version first = Run()->version;
   Rewrite();

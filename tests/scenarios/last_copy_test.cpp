@@ -19,11 +19,11 @@ class LastCopy : public testing::Test {
     options.shards = 1;
     options.scrub_period = scrub_period;
     options.scrub_rate_bytes_per_s = 0;
-    options.limits.parity.enabled = false;  // So that one bad object stands for two of a set.
     return options;
   }
 
   explicit LastCopy(const NodeOptions& options = Options()) : scenario_(options) {
+    scenario_.cluster.archive.spoils_parity = true;
     scenario_.testbed.witness.data_may_seem_lost = true;
     Flush();
     world_.RunFor(5s);

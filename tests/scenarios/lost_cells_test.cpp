@@ -29,11 +29,11 @@ class LostCells : public testing::Test {
     NodeOptions options = Scenario::Nodes(2);
     options.disk_bytes = 640 * kKiB;
     options.shards = 1;
-    options.limits.parity.enabled = false;  // So that one bad object stands for two of a set.
     return options;
   }
 
   LostCells() {
+    scenario_.cluster.archive.spoils_parity = true;
     testbed_.witness.data_may_seem_lost = true;
     Flush();
   }

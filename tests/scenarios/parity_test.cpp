@@ -3,6 +3,8 @@
 
 #include "client/catalog/admin.h"
 #include "client/catalog/losses.h"
+#include "client/cluster/metadata.h"
+#include "client/write/write.h"
 #include "recovery/backup.h"
 #include "recovery/restore.h"
 #include "scenarios/scenario.h"
@@ -41,7 +43,8 @@ struct ArchivedOnce {
   }
 
   explicit ArchivedOnce(Duration scrub_period = 24h, bool parity = true)
-      : scenario(Options(scrub_period, parity)) {
+      : ArchivedOnce(Options(scrub_period, parity)) {}
+  explicit ArchivedOnce(const NodeOptions& options) : scenario(options) {
     world.Run(scenario.testbed.Flush());
     world.RunFor(15s);
   }
@@ -251,6 +254,130 @@ TEST(Parity, AnOlderPackThatIsDamagedAlreadyIsRescuedBeforeAnEviction) {
   c.world.RunFor(1min);
   EXPECT_EQ(c.Total("losses_now"), 0);
   EXPECT_EQ(c.Total("packs_without_parity_now"), 0);
+}
+
+TEST(Parity, AnEvictionFailsWhileOlderPacksCannotBeGivenIt) {
+  for (const bool full : {true, false}) {
+    ArchivedOnce c(24h, /*parity=*/false);
+    if (full) c.archive.capacity_bytes = kMiB;
+    if (!full) c.archive.unwritable = "shards/";
+    c.scenario.cluster.node_options().limits.parity.enabled = true;
+    c.Restart();
+    EXPECT_FALSE(c.world.Run(Evict(c.client, true)).ok());
+    c.archive.capacity_bytes.reset();
+    c.archive.unwritable.reset();
+    c.world.RunFor(30s);
+    c.EvictAll();
+  }
+}
+
+TEST(Parity, ACachedChunkOfADamagedOlderPackIsFoundEvenInAFullArchive) {
+  ArchivedOnce c(24h, /*parity=*/false);
+  const auto size = [](const auto& object) { return object.second.size(); };
+  Inflict(Harm::kFlipped, c.archive, std::ranges::max_element(c.archive.objects, {}, size)->first);
+  c.archive.capacity_bytes = kMiB;
+  c.scenario.cluster.node_options().limits.parity.enabled = true;
+  c.Restart();
+  EXPECT_EQ(c.Total("repaired_images"), 1);
+}
+
+TEST(Parity, AnObjectThatFailsAsInAnOutageIsReadThroughAndStopsNoBackup) {
+  for (const std::string& name : ObjectsWithBytes(ArchivedOnce().archive)) {
+    if (!name.starts_with("shards/")) continue;
+    SCOPED_TRACE(name);
+    ArchivedOnce c;
+    c.archive.failing.insert(name);
+    SimArchive backup(c.world);
+    EXPECT_EQ(c.world.Run(BackUp(c.client, backup)).status().message(), "");
+    c.Restart();
+    c.EvictAll();
+    EXPECT_EQ(c.ReadAll(), "");
+  }
+}
+
+TEST(Parity, AnObjectThatFailsAsInAnOutageIsStoredAgain) {
+  ArchivedOnce c(/*scrub_period=*/20s);
+  const std::vector<std::string> names = ObjectsWithBytes(c.archive);
+  const auto is_parity = [](const std::string& name) { return name.ends_with(".parity"); };
+  for (const std::string& name : {c.FirstPack(), *std::ranges::find_if(names, is_parity)}) {
+    c.archive.failing.insert(name);
+    c.world.RunFor(2min);
+    EXPECT_FALSE(c.archive.failing.contains(name) && c.archive.objects.contains(name)) << name;
+  }
+  EXPECT_EQ(c.Total("repaired_packs"), 1);
+  EXPECT_EQ(c.Total("repaired_parity"), 1);
+}
+
+TEST(Parity, APackOfABackupThatFailsAsInAnOutageStopsNoRestore) {
+  ArchivedOnce c;
+  SimArchive backup(c.world);
+  ASSERT_TRUE(c.world.Run(BackUp(c.client, backup)).ok());
+  backup.failing.insert(c.FirstPack());
+  EXPECT_EQ(c.world.Run(Restore(c.client, backup, "ocean", "again")).status().message(), "");
+}
+
+// Two arrays share one set of seven packs, and the archive is full.
+struct SharedSet : ArchivedOnce {
+  static constexpr std::int64_t kRow = 512 * kKiB;
+
+  static NodeOptions LargeNodes() {
+    NodeOptions options = Options(24h, /*parity=*/true);
+    options.memory_bytes = options.disk_bytes = 256 * kMiB;
+    return options;
+  }
+
+  SharedSet(std::int64_t doomed_rows, std::int64_t room_bytes) : ArchivedOnce(LargeNodes()) {
+    Transaction both;
+    for (const auto& [name, rows] : {std::pair("doomed", doomed_rows), {"kept", 7 - doomed_rows}}) {
+      const ArraySpec spec{
+          .name = name, .shape = {7, kRow}, .dtype = "uint8", .chunks = {1, kRow}, .codec = "none"};
+      EXPECT_TRUE(world.Run(Commit(client, {.edits = {edit::CreateArray{spec}}})).ok());
+      both.writes.push_back({Raw((*world.Run(OpenArray(client, name)))->array_id()),
+                             {{0, rows}, {0, kRow}},
+                             std::as_bytes(std::span(cells).first(rows * kRow))});
+    }
+    scenario.cluster.on_durable = {};
+    EXPECT_EQ(world.Run(Commit(client, both)).status().message(), "");
+    world.Run(scenario.testbed.Flush());
+    world.RunFor(15s);
+    archive.capacity_bytes = 0;
+    archive.capacity_bytes = room_bytes - Room();
+  }
+  std::int64_t Room() { return *world.Run(archive.FreeBytes()); }
+  void Delete() {
+    ASSERT_TRUE(world.Run(Commit(client, {.edits = {edit::Remove{"doomed"}}})).ok());
+    world.RunFor(1min);
+  }
+
+  const std::string cells = std::string(7 * kRow, 'x');
+};
+
+TEST(Parity, AFullArchiveIsFreedOfAnyDeadPackOfASet) {
+  for (const std::int64_t doomed_rows : {1, 4}) {
+    for (const std::int64_t room_bytes : {100 * kKiB, 1200 * kKiB}) {
+      SCOPED_TRACE(fmt::format("{} {}", doomed_rows, room_bytes));
+      SharedSet c(doomed_rows, room_bytes);
+      c.Delete();
+      EXPECT_GT(c.Room(), room_bytes + doomed_rows * SharedSet::kRow - 20 * kKiB);
+      EXPECT_EQ(c.Total("packs_without_parity_now"), 0);
+    }
+  }
+}
+
+TEST(Parity, AFullArchiveKeepsASetThatADamagedPackNeeds) {
+  SharedSet c(/*doomed_rows=*/4, /*room_bytes=*/100 * kKiB);
+  c.EvictAll();
+  std::string last_pack;
+  for (const auto& [name, bytes] : c.archive.objects) {
+    const auto set = ParseParityName({}, name);
+    if (set && std::ssize(bytes) > SharedSet::kRow)
+      last_pack = ObjectName({}, {set->revision, set->nonces.back()});
+  }
+  Inflict(Harm::kFlipped, c.archive, last_pack);
+  c.Delete();
+  c.world.RunFor(30min);
+  SimArchive backup(c.world);
+  EXPECT_EQ(c.world.Run(BackUp(c.client, backup)).status().message(), "");
 }
 
 }  // namespace

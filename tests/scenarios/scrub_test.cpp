@@ -73,10 +73,10 @@ TEST_P(ScrubReport, LastsAsLongAsTheDamage) {
   NodeOptions options = Scenario::Nodes(3);
   options.scrub_period = 3h;
   options.scrub_rate_bytes_per_s = 400;
-  options.limits.parity.enabled = false;  // Or it would mend the damage.
   Scenario scenario(options);
   World& world = scenario.world;
   SimArchive& archive = scenario.cluster.archive;
+  archive.spoils_parity = true;
   world.Run(scenario.testbed.Flush());
   ASSERT_TRUE(world.Run(Evict(scenario.testbed.client, /*disk=*/true)).ok());
   const auto sound = archive.objects;

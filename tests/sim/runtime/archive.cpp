@@ -71,6 +71,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     }
     (Strays(name) ? *stand_in : shown())[name] = object.text();
     unreadable.erase(name);
+    failing.erase(name);
     ++puts;
     bytes_written += std::ssize(object);
     return {};
@@ -87,9 +88,11 @@ Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::
     const auto object = place.find(name);
     if (object == place.end()) return Error(Code::kNotFound, "the archive has no {}", name);
     if (unreadable.contains(name)) return Error(Code::kIoError, "cannot read {}", name);
+    if (failing.contains(name)) return Error(Code::kUnavailable, "error 500 for {}", name);
     const std::string_view whole = object->second;
     const Bytes part = Bytes::Copy(whole.substr(std::min(offset, std::ssize(whole)), size));
-    if (!part.empty() && dice().Chance(garble_chance)) {
+    if (!part.empty() &&
+        ((spoils_parity && name.ends_with(".parity")) || dice().Chance(garble_chance))) {
       part.mutable_data()[dice().Below(part.size())] ^= std::byte{1};
     }
     ++gets;

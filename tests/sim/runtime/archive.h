@@ -48,6 +48,7 @@ class SimArchive final : public Archive, public Service {
   std::optional<std::string> undeletable;  // Names that begin so cannot be removed.
   bool is_backup = false;                  // A sound copy may then replace one with damage.
   std::set<std::string> unreadable;        // Reads of these objects fail, until they are put again.
+  std::set<std::string> failing;           // The same, but they fail as in an outage.
   std::set<std::string> hung;        // Reads of these objects wait while they are listed here.
   std::set<std::string> hung_hosts;  // So do all calls from these hosts.
   std::uint64_t identity = 0;
@@ -58,6 +59,7 @@ class SimArchive final : public Archive, public Service {
   Duration data_latency{};      // What a read takes longer, unless its object is empty.
   bool refuses_probes = false;  // As a bucket does that takes no writes.
   bool keeps_probes = false;    // As one does that refuses deletes.
+  bool spoils_parity = false;   // All of it reads as damaged, so one bad pack is a loss.
   bool billed = false;
   bool full = false;
   std::optional<std::int64_t> capacity_bytes;

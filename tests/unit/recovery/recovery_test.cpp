@@ -179,6 +179,17 @@ TEST_F(RecoveryTest, RefusesAPackThatACopyCutShortWithItsParity) {
   EXPECT_THAT(Recover(log_).status().message(), HasSubstr(pack));
 }
 
+TEST_F(RecoveryTest, RefusesAnObjectOfPagesThatACopyCutShortWithItsTwin) {
+  const PageRef top = DecodePointer(point_.shards[0].root)->images;
+  for (const BlockPlace& place : {top.place, top.twin}) {
+    std::string& bytes = archive_.objects.at(ObjectName({}, place.object));
+    bytes.resize(bytes.size() / 4);
+  }
+  EXPECT_THAT(Recover(log_).status().message(),
+              testing::AnyOf(HasSubstr(ObjectName({}, top.place.object)),
+                             HasSubstr(ObjectName({}, top.twin.object))));
+}
+
 TEST_F(RecoveryTest, DoesWithoutTheMarkerOfAnArchiveThatHasPulses) {
   archive_.objects.erase(MarkerName(5));
   EXPECT_EQ(Recover(log_).code(), Code::kNotFound);

@@ -274,7 +274,7 @@ TEST(Archive, HoldsJustWhatTheViewsNeedThroughRandomHistories) {
   }
 }
 
-TEST(Archive, RandomOverwritesKeepTheArchiveWithinThreeTimesItsData) {
+TEST(Archive, RandomOverwritesKeepPacksWithinThreeTimesTheirDataAndParityBelowThat) {
   Rig rig(1, 64);
   ASSERT_TRUE(rig.Update(Steps(0, 300, Version{1}, 5000)));
   for (std::uint64_t round = 2; round < 200; ++round) {

@@ -92,6 +92,29 @@ TEST(DiskCache, KeepsALastCopyForAsLongAsItIsOne) {
   rig.CheckAll();
 }
 
+TEST(DiskCache, EvictsNoInheritedBlockThatAwaitsItsCheckButStillShrinks) {
+  CacheRig rig(1, kMiB);
+  const auto fill = [&](std::int64_t first) {
+    for (std::int64_t step = first; step < first + 40; ++step) ASSERT_TRUE(rig.Put(step, 50'000));
+  };
+  for (std::int64_t step = 0; step < 10; ++step) ASSERT_TRUE(rig.Put(step, 50'000));
+  rig.world.RunFor(5s);
+  rig.Stop();
+  rig.Restart(kMiB);
+  bool awaits = true;
+  rig.cache->EvictLast([&](const ChunkKey&) { return awaits; });
+  fill(100);
+  for (std::int64_t step = 0; step < 10; ++step) EXPECT_TRUE(rig.cache->VersionOf(Chunk(1, step)));
+  rig.world.Run(rig.cache->SetCapacity(kMiB / 4));
+  EXPECT_LE(rig.disk.used_bytes(), kMiB / 4);
+
+  awaits = false;
+  rig.world.RunFor(5s);
+  fill(200);
+  EXPECT_GE(rig.cache->KeysAfter({}, 1).front().step, 200U);
+  rig.CheckAll();
+}
+
 TEST(DiskCache, ShrinksNoFurtherThanItsLastCopiesAllow) {
   for (const bool moves_fail : {false, true}) {
     SCOPED_TRACE(moves_fail);
