@@ -11,7 +11,7 @@ Objects in the archive never change, and a recovery point names all that it need
 is not deleted, and moments share whatever did not change between them. The least that one can cost is the objects that
 were replaced since, and that is what it costs. Pruning spares what any kept point's index names.
 
-An empty object in `backup/` stamps each moment with its version and time. A repeat that finds nothing new adds no
+An empty object in `backup/`, stored twice, stamps each moment with its version and time. A repeat that finds nothing new adds no
 moment, so an idle week does not push the past out. The one point of a backup from 0.3.0 becomes its first moment.
 
 `--at` hides the other points behind the `Archive` interface. Restoring, listing and recovering therefore did not change.

@@ -58,7 +58,21 @@ sets while the archive was the bottleneck. The real cure is sets that span shard
 
 Older packs are then as safe as the uncached ones were in 0.4.0. Owners start on them at once, without waiting for the level, and `status` counts them. A pack that is found
 damaged never enters a set, or parity would later put the damage back over a restored object. Its bad images come from the caches, and its sound ones move to a new pack.
-`upwell evict --tier disk` waits until all have been read. Ordinary eviction does not, so for that while it can drop the last sound copy of a chunk.
+`upwell evict --tier disk` waits until all have been read, and fails if that cannot go on.
+
+At first ordinary eviction did not wait, so it could drop the last sound copy of a chunk. Holding the cache still until all packs have parity would take
+hours, or for ever in a full archive. So an owner first checks just the blocks that it has cached, which needs no room, and evicts those last until then.
+Three gaps are left. A growing journal may take such a block's room, as in 0.4.0. A node checks only the shards that it owns. And damage may come between the check and the parity.
+
+## What a tester then found
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| Deleting one of two arrays that were written together freed 0 of 24 MiB in a full archive. | Dead packs stay until a smaller set is stored, and the reserve refused that. | The new parity takes the old one's room, once its packs have been read and found sound. The plan then covers the recovery point's packs too, and frees any dead pack. Letting it use the reserve was rejected: a pack may be 64 MiB, and the reserve is a few. |
+| `evict` went on while packs lacked parity. | Any failure emptied the list of work, which passed for having caught up. | It goes by the packs that are unread. |
+| Without an older moment's stamp, the next backup deleted that moment. | A point without a stamp [may lack its objects](backup-moments.md). | Stamps are stored twice. Taking any whole point for a moment would lose its time, and `--at` would pass over it. |
+| Without its label, a backup was refused for good. | Nothing else was asked. | A stamp shows that it is a backup, and its point whose. |
+| Reads of a pack for which S3 always answers 500 failed for good. | That looks like an outage. | Such an object is probed like one that hangs, and then rebuilt. It is never called lost, since throttling looks the same. Backups and restores try parity after any failure. |
 
 ## Found on the way
 
@@ -72,5 +86,5 @@ damaged never enters a set, or parity would later put the damage back over a res
 Stories about lost cells turn parity off, or spoil it too, so that one object stands for two. Tests that count objects, bytes or requests now allow for the parity, and bound it separately.
 The fault test that damages the archive now restores the bytes. It used to flip them back, which would damage a pack that had been mended.
 
-**Not covered.** Empty objects have no copy. Without the latest pulse, nodes wait until an operator creates it, since they cannot tell that from an older copy of the archive. Without its stamp,
-an earlier moment of a backup is not offered. An object that hangs is waited for, and not rebuilt.
+**Not covered.** Without the latest pulse, nodes wait until an operator creates it, since they cannot tell that from an older copy of the archive.
+An object that hangs is waited for, and not rebuilt, since it may be on tape with the rest of its set. A folder in an object's place must be removed by hand before the object can be stored again.
