@@ -49,10 +49,11 @@ class WriteChecker {
   Status AddClearing(const Catalog& catalog, const pb::Change& change);
   // Adds the parts that were staged under one id.
   Status Add(const LogState& state, const Catalog& catalog, const Rights& rights,
-             const pb::Change& staged);
+             const pb::Change& staged, bool is_ticket);
 
   std::shared_ptr<const Geometry> GeometryOf(const ArrayEntry& array);
 
+  Version began_{};
   std::int64_t chunks_ = 0;
   std::vector<ShardId> staged_shards_;
   std::vector<ArrayId> watched_;

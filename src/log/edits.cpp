@@ -72,7 +72,8 @@ class Editor {
       drops_ = true;
     } else if (!edit.has_remove() && !edit.has_release_snapshot() &&
                !edit.has_release_snapshot_by_name() && !edit.has_add_user() &&
-               !edit.has_revoke_user() && !edit.has_resume_user() && !edit.has_remove_layout()) {
+               !edit.has_revoke_user() && !edit.has_resume_user() && !edit.has_remove_layout() &&
+               !edit.has_note_served()) {
       may_grow_ = true;
     }
     if (edit.has_release_snapshot()) UPWELL_TRY(CheckStillThere(edit.release_snapshot()));
@@ -176,6 +177,10 @@ class Editor {
           array.watch_key = edit.watch().key();
           return Status();
         });
+      case pb::Edit::kNoteServed: {  // log/write_marks.h does the rest.
+        const ArrayId id{edit.note_served().array()};
+        return catalog_.Find(id) ? Status() : NoSuchArray(id);
+      }
       case pb::Edit::kExpectUnwritten:
         return CheckUnwritten(edit.expect_unwritten());
       case pb::Edit::kRetain:
@@ -358,6 +363,7 @@ class Editor {
         Attributes attributes = array.attributes.Unpack();
         UPWELL_TRY(update(attributes));
         array.attributes = PackedAttributes(attributes);
+        NoteNewMarkers(state_, *catalog_.Find(array.id()), array);
         if (ChangesMeaning(*catalog_.Find(array.id()), array)) draft_.EndName(array.spec.name);
         return Status();
       });

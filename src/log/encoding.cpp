@@ -1,6 +1,7 @@
 #include "log/encoding.h"
 
 #include "base/bytes.h"
+#include "base/crypto.h"
 #include "base/status.h"
 #include "grid/spec.h"
 
@@ -96,6 +97,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   EncodeRuns(entry.steps.rewritten, out->mutable_rewritten());
   out->set_restarts(entry.steps.restarts);
   out->set_window_group(entry.window_group);
+  out->set_marked_at(Raw(entry.marked_at));
   out->set_own_window(entry.own_window);
   out->set_late(entry.steps.late);
   EncodeRuns(entry.steps.unlabelled, out->mutable_unlabelled());
@@ -220,12 +222,17 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                 .unlabelled = DecodeRuns(entry.unlabelled()),
                 .withdrawals = std::move(withdrawals)},
       .window_group = entry.window_group(),
-      .own_window = entry.own_window()};
+      .own_window = entry.own_window(),
+      .marked_at = Version{entry.marked_at()}};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {
   EncodeWithoutAttributes(entry, out);
   Encode(entry.attributes.Unpack(), out->mutable_spec()->mutable_attributes());
+}
+
+std::uint64_t SnapshotIdOf(std::uint64_t release_key) {
+  return Checksum(Sha256(std::to_string(release_key))) | 1U;
 }
 
 void EncodeWithoutCopy(const std::string& name, const SnapshotEntry& snapshot, pb::Snapshot* out) {

@@ -57,13 +57,18 @@ Task<Result<Description>> DescribeIn(Client& client, pb::DescribeRequest request
   if (!request.name().empty()) UPWELL_CO_TRY(CheckName(request.name()));
   if (snapshot) request.set_snapshot(snapshot->name);
   auto description = co_await Describe(client, std::move(request));
-  if (description.ok() && snapshot && Raw(description->as_of) != snapshot->version) {
+  if (description.ok() && snapshot &&
+      IsAnother(*snapshot, Raw(description->as_of), description->snapshot_id)) {
     co_return Released(*snapshot);
   }
   co_return description;
 }
 
 }  // namespace
+
+bool IsAnother(const SnapshotInfo& snapshot, std::uint64_t version, std::uint64_t id) {
+  return version != snapshot.version || (id != 0 && snapshot.id != 0 && id != snapshot.id);
+}
 
 Status Released(const SnapshotInfo& snapshot) {
   if (!snapshot.lasting) {
@@ -84,17 +89,20 @@ Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) 
   }
   UPWELL_CO_LET(catalog, Decode(response.catalog()));
   std::map<ArrayId, WriteInfo> writes;
+  const auto info_of = [](const pb::WriteMarks::View& view) {
+    return ServedInfo{StepsServedIn(view).Ranges(), view.changed_at(), view.former_until()};
+  };
   for (const pb::WriteMarks& marks : response.write_marks()) {
     writes[ArrayId{marks.array()}] = {.as_of = response.position(),
-                                      .complete = CompleteSteps(marks).Ranges(),
-                                      .changed_at = marks.changed_at(),
-                                      .complete_changed_at = marks.complete_changed_at(),
-                                      .published_changed_at = marks.published_changed_at(),
-                                      .withdrawn_at = marks.withdrawn_at()};
+                                      .newest = info_of(marks.newest()),
+                                      .published = info_of(marks.published())};
   }
-  co_return Description{std::move(catalog), Version{response.position()},
+  co_return Description{std::move(catalog),
+                        Version{response.position()},
                         response.name().empty() ? request.name() : response.name(),
-                        response.catalog().reused_at(), std::move(writes)};
+                        response.catalog().reused_at(),
+                        std::move(writes),
+                        response.snapshot_id()};
 }
 
 Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
