@@ -127,8 +127,12 @@ Task<Status> ShardCopier::StoreSets(ShardId shard, const ParityWork& work, bool 
         if (work.sets[i].replaces() && !replacing) co_return Status();
         const Semaphore::Permit permit = co_await memory_.Acquire(
             3 * std::ranges::max(packs, {}, &StoredPack::size_bytes).size_bytes);
-        co_return (co_await StoreSet(destination_index_.pages(), shard, packs, work.generation))
-            .status();
+        PageStore& pages = destination_index_.pages();
+        const Status stored = (co_await StoreSet(pages, shard, packs, work.generation)).status();
+        if (stored.code() != Code::kNoSpace || !work.sets[i].replaces()) co_return stored;
+        const std::string& old_parity = work.sets[i].old_parity;
+        if (old_parity.empty()) co_return Status();  // Joining can wait.
+        co_return (co_await StoreSet(pages, shard, packs, work.generation, old_parity)).status();
       });
 }
 
@@ -177,12 +181,12 @@ Task<Status> ShardCopier::CopyObject(ShardId shard, ObjectId object,
   co_return Status();
 }
 
-// A bad object of pages is taken from its twin, and a bad pack from the rest of its set.
+// A bad object of pages is taken from its twin, and a bad pack from the rest of its set. So is one
+// that cannot be read, since a gateway reports a lost object just as it does an outage.
 Task<Result<ShardCopier::Contents>> ShardCopier::ReadOriginal(
     ShardId shard, const std::string& name, const ObjectSizes& originals,
     const std::vector<SealedBlock>& blocks) {
   const Result<Contents> original = co_await Read(source_, name, originals, blocks);
-  if (!original.ok() && original.code() != Code::kIoError) co_return original;
   if (blocks.empty()) co_return original;
   const bool sound = original.ok() && original->sound;
   if (std::ranges::all_of(blocks,
@@ -200,7 +204,7 @@ Task<Result<ShardCopier::Contents>> ShardCopier::ReadOriginal(
     if (co_await Compute(runtime_, SizeOf(original->bytes), std::move(check))) co_return original;
   }
   const Result<Bytes> rebuilt = co_await source_parity_.RebuildPack(name);
-  if (sound && !rebuilt.ok()) co_return original;
+  if ((sound || !original.ok()) && !rebuilt.ok()) co_return original;
   if (IsLoss(rebuilt.code())) co_return original;
   UPWELL_CO_TRY(rebuilt);
   co_return Contents{*rebuilt, HoldsBlocks(*rebuilt, blocks)};

@@ -12,16 +12,18 @@ constexpr int kPeriodsAfterFailure = 5;
 constexpr int kRestsPerFailure = 10;
 // Someone may restore a damaged pack at any time.
 constexpr Duration kUnsoundPackRest = 10min;
+constexpr std::size_t kChecksAtOnce = 16;
 
 }  // namespace
 
 ParityKeeper::ParityKeeper(const LogView& log, const NodeOptions& options, RootWriter& roots,
-                           Counters& counters, TierManager& tiers)
+                           Counters& counters, TierManager& tiers, OnDamage on_damage)
     : log_(log),
       options_(options),
       roots_(roots),
       archive_(roots.archive()),
       tiers_(tiers),
+      on_damage_(std::move(on_damage)),
       repaired_packs_(counters["repaired_packs"]),
       repaired_parity_(counters["repaired_parity"]),
       packs_without_parity_now_(counters["packs_without_parity_now"]),
@@ -46,18 +48,35 @@ Task<> ParityKeeper::Run() {
         continue;
       }
       const MonotonicTime began = Now();
-      const Status status = co_await (looks ? Look(id) : StoreNextSet(id));
+      const Version revision = log_.RootOf(id).revision;
+      const bool checks = !looks && !shard.unchecked_packs.empty();
+      const Status status = co_await (looks    ? Look(id)
+                                      : checks ? CheckNextImages(id)
+                                               : StoreNextSet(id));
+      (looks ? shard.look_trouble : shard.work_trouble) = status;
+      // No pack can be told from another until the index has been rebuilt.
+      if (status.code() == Code::kDataLoss && (looks || checks) &&
+          log_.RootOf(id).revision == revision) {
+        shard.has_looked = true;
+        shard.unchecked_packs.clear();
+      }
       if (!status.ok()) {
         if (!looks && !std::exchange(shard.has_warned, true))
           spdlog::warn("cannot store parity for shard {}: {}", Raw(id), status.message());
-        shard.work = {};
+        // A later set may be the one that frees room.
+        const bool goes_on = !looks && status.code() == Code::kNoSpace;
+        shard.lacked_room |= goes_on;
+        if (goes_on) shard.work.sets.pop_back();
+        std::erase_if(shard.work.sets, [goes_on](const NewSet& set) {
+          return !goes_on || set.reason != NewSet::Reason::kFrees;
+        });
         shard.due = Now() + kPeriodsAfterFailure * options_.upkeep_period +
                     kRestsPerFailure * (Now() - began);
       }
       UpdateGauge();
       busy |= !shard.work.sets.empty();
       // While others use the archive, it works half of the time.
-      if (!looks) co_await archive_.AwaitIdle(Now() + (Now() - began));
+      if (!looks && !checks) co_await archive_.AwaitIdle(Now() + (Now() - began));
     }
   }
 }
@@ -70,15 +89,34 @@ bool ParityKeeper::MustWait(const NewSet& set) const {
          });
 }
 
-bool ParityKeeper::IsCatchingUp() const {
-  const auto is_behind = [this](ShardId id) {
-    if (!log_.Owns(id)) return false;
-    const auto shard = shards_.find(id);
-    return shard == shards_.end() || shard->second.due == MonotonicTime::min() ||
-           !std::ranges::all_of(shard->second.work.sets, &NewSet::replaces);
-  };
-  return options_.limits.parity.enabled &&
-         (!beyond_repair_.empty() || std::ranges::any_of(log_.SeatedShards(), is_behind));
+Result<bool> ParityKeeper::IsCatchingUp() {
+  if (!options_.limits.parity.enabled) return false;
+  bool is_behind = !beyond_repair_.empty();
+  Status trouble;
+  for (const ShardId id : log_.SeatedShards()) {
+    if (!log_.Owns(id)) continue;
+    const Shard& shard = shards_[id];
+    if (shard.has_looked && shard.unread_count == 0) continue;
+    is_behind = true;
+    const Status& own = shard.look_trouble.ok() ? shard.work_trouble : shard.look_trouble;
+    if (own.ok()) continue;
+    woken_.insert(id);
+    trouble = Error(Code::kUnavailable,
+                    "the cache may have the only sound copy of a chunk until all packs of shard {} "
+                    "have parity: {}",
+                    Raw(id), own.message());
+  }
+  UPWELL_TRY(trouble);
+  return is_behind;
+}
+
+bool ParityKeeper::AwaitsCheck(const ChunkKey& chunk) const {
+  const auto array = log_.state().catalog->FindReadable(chunk);
+  if (!options_.limits.parity.enabled || array == nullptr) return false;
+  const ShardId id = array->layout->ShardOf(chunk);
+  const auto shard = shards_.find(id);
+  return log_.Owns(id) && (shard == shards_.end() || !shard->second.has_looked ||
+                           !shard->second.unchecked_packs.empty());
 }
 
 void ParityKeeper::UpdateGauge() {
@@ -86,12 +124,24 @@ void ParityKeeper::UpdateGauge() {
   for (const auto& [id, shard] : shards_) packs_without_parity_now_ += shard.lacking_count;
 }
 
+// A set may give up its parity early only if the plan also covers what the recovery point needs.
+Task<Result<ParityWork>> ParityKeeper::Plan(ShardId id) {
+  if (log_.RootOf(id).pointer.empty()) co_return ParityWork();
+  const bool is_short = shards_.at(id).lacked_room || co_await roots_.IsShortOfRoom();
+  if (is_short && !roots_.recoverable_roots().empty()) {
+    const std::vector<ShardRoot> earlier(1, roots_.recoverable_roots()[Raw(id)]);
+    co_return co_await tiers_.index().PlanParity(log_.RootOf(id), earlier, Freeing::kAll);
+  }
+  UPWELL_CO_LET(work, co_await tiers_.index().PlanParity(log_.RootOf(id)));
+  for (NewSet& set : work.sets) set.old_parity.clear();
+  co_return work;
+}
+
 Task<Status> ParityKeeper::Look(ShardId id) {
   Shard& shard = shards_.at(id);
   woken_.erase(id);
-  const ShardRoot root = log_.RootOf(id);
-  Result<ParityWork> work = ParityWork();
-  if (!root.pointer.empty()) work = co_await tiers_.index().PlanParity(root);
+  Result<ParityWork> work = co_await Plan(id);
+  shard.lacked_room = false;
   UPWELL_CO_TRY(work);
   std::erase_if(shard.unsound, [](const auto& pack) { return pack.second <= Now(); });
   bool mended = false;
@@ -105,12 +155,18 @@ Task<Status> ParityKeeper::Look(ShardId id) {
     woken_.insert(id);
     co_return Status();
   }
-  shard.lacking_count = 0;
+  shard.lacking_count = shard.unread_count = 0;
   for (NewSet& set : work->sets) {
     if (!set.replaces()) shard.lacking_count += std::ssize(set.packs);
-    std::erase_if(set.packs,
-                  [&](const StoredPack& pack) { return shard.unsound.contains(pack.id); });
+    const auto is_unsound = [&](const StoredPack& pack) { return shard.unsound.contains(pack.id); };
+    if (std::erase_if(set.packs, is_unsound) > 0) set.old_parity.clear();
+    if (set.replaces()) continue;
+    shard.unread_count += std::ssize(set.packs);
+    if (shard.has_looked) continue;
+    for (const StoredPack& pack : set.packs) shard.unchecked_packs.insert(ObjectName(id, pack.id));
   }
+  shard.has_looked = true;
+  if (shard.unread_count == 0) shard.unchecked_packs.clear();
   std::erase_if(work->sets, [](const NewSet& set) { return set.packs.empty(); });
   std::ranges::reverse(work->sets);
   shard.work = *std::move(work);
@@ -118,10 +174,36 @@ Task<Status> ParityKeeper::Look(ShardId id) {
   co_return Status();
 }
 
+// This takes as long as the cache is large, and needs no room. Parity takes the whole archive's
+// time.
+Task<Status> ParityKeeper::CheckNextImages(ShardId id) {
+  Shard& shard = shards_.at(id);
+  const auto images = co_await tiers_.index().ImagesAfter(log_.RootOf(id), shard.checked_through);
+  UPWELL_CO_TRY(images);
+  UPWELL_CO_TRY(co_await ForEach(images->size(), kChecksAtOnce, [&](std::size_t i) -> Task<Status> {
+    const ArchivedImage& image = (*images)[i];
+    if (image.size_bytes == 0 || !shard.unchecked_packs.contains(image.object) ||
+        tiers_.disk().VersionOf(image.chunk) != image.version) {
+      co_return Status();
+    }
+    const auto memory = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, image.size_bytes);
+    const Status checked = co_await CheckImage(tiers_.index().pages(), image);
+    if (!IsLoss(checked.code()) && !archive_.Hangs(image.object)) co_return checked;
+    on_damage_(id, image);
+    co_return Status();
+  }));
+  if (images->empty()) shard.unchecked_packs.clear();
+  if (!images->empty()) shard.checked_through = images->back().chunk;
+  co_return Status();
+}
+
 Task<Status> ParityKeeper::StoreNextSet(ShardId id) {
   Shard& shard = shards_.at(id);
   const NewSet set = shard.work.sets.back();
-  UPWELL_CO_LET(unsound, co_await Store(id, set.packs, shard.work.generation));
+  auto stored = co_await Store(id, set.packs, shard.work.generation);
+  if (stored.code() == Code::kNoSpace && !set.old_parity.empty())
+    stored = co_await Store(id, set.packs, shard.work.generation, set.old_parity);
+  UPWELL_CO_LET(unsound, std::move(stored));
   if (!set.replaces()) shard.lacking_count -= std::ssize(set.packs) - std::ssize(unsound);
   for (const ObjectId& pack : unsound) {
     woken_.insert(id);
@@ -130,18 +212,21 @@ Task<Status> ParityKeeper::StoreNextSet(ShardId id) {
     shard.unsound[pack] = Now() + kUnsoundPackRest;
     beyond_repair_.emplace(id, name);
   }
+  if (!set.replaces()) shard.unread_count -= std::ssize(set.packs);
   shard.work.sets.pop_back();
   co_return Status();
 }
 
 Task<Result<std::vector<ObjectId>>> ParityKeeper::Store(ShardId shard,
                                                         std::vector<StoredPack> packs,
-                                                        std::uint32_t generation) {
+                                                        std::uint32_t generation,
+                                                        std::string old_parity) {
   const std::int64_t largest = std::ranges::max(packs, {}, &StoredPack::size_bytes).size_bytes;
-  UPWELL_CO_TRY(co_await roots_.CheckReserve(largest));
+  if (old_parity.empty()) UPWELL_CO_TRY(co_await roots_.CheckReserve(largest));
   const auto memory = co_await tiers_.memory().Reserve(MemoryUse::kWriteBack, 3 * largest);
-  auto unsound = co_await StoreSet(tiers_.index().pages(), shard, std::move(packs), generation);
-  if (unsound.ok()) tiers_.index().shards_with_new_sets().insert(shard);
+  auto unsound =
+      co_await StoreSet(tiers_.index().pages(), shard, std::move(packs), generation, old_parity);
+  if (unsound.ok() || !old_parity.empty()) tiers_.index().shards_with_new_sets().insert(shard);
   co_return unsound;
 }
 
@@ -201,7 +286,8 @@ Task<Status> ParityKeeper::ScrubSet(ShardId shard, SetName set, const ReadPace& 
   PageStore& pages = tiers_.index().pages();
   const Result<ParityHeader> header = co_await CheckParity(pages, shard, set, pace);
   if (header.code() == Code::kNotFound) co_return Status();
-  if (header.code() == Code::kDataLoss) {
+  if (header.code() == Code::kDataLoss ||
+      (!header.ok() && archive_.KeepsFailing(ParityName(shard, set)))) {
     UPWELL_CO_LET(entries, co_await archive_.List(ShardFolder(shard)));
     std::vector<StoredPack> packs;
     for (const ObjectEntry& entry : entries) {
@@ -218,7 +304,7 @@ Task<Status> ParityKeeper::ScrubSet(ShardId shard, SetName set, const ReadPace& 
   for (const SetMember& member : header->members) {
     const std::string name = ObjectName(shard, member.pack);
     Status status = co_await CheckMember(pages, shard, member, pace);
-    if (IsLoss(status.code())) status = co_await Mend(name);
+    if (IsLoss(status.code()) || archive_.KeepsFailing(name)) status = co_await Mend(name);
     if (status.ok()) sound.insert(name);
     if (!IsLoss(status.code())) UPWELL_CO_TRY(status);
   }

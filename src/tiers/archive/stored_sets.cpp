@@ -3,6 +3,7 @@
 #include "tiers/archive/pack_reader.h"
 #include "tiers/archive/pack_writer.h"
 #include "tiers/archive/parity_reader.h"
+#include "tiers/common/block.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/loss.h"
 
@@ -36,7 +37,7 @@ Task<Status> CheckRange(PageStore& pages, std::string name, std::int64_t offset,
 
 Task<Result<std::vector<ObjectId>>> StoreSet(PageStore& pages, ShardId shard,
                                              std::vector<StoredPack> packs,
-                                             std::uint32_t generation) {
+                                             std::uint32_t generation, std::string old_parity) {
   std::vector<ObjectId> unsound;
   ParityHeader header;
   XorSum sum(pages.runtime());
@@ -53,7 +54,8 @@ Task<Result<std::vector<ObjectId>>> StoreSet(PageStore& pages, ShardId shard,
     header.members.push_back({pack.id, static_cast<std::uint32_t>(pack.size_bytes), 0, checksum});
     co_await sum.Add(parts);
   }
-  if (header.members.empty()) co_return unsound;
+  if (header.members.empty() || (!old_parity.empty() && !unsound.empty())) co_return unsound;
+  if (!old_parity.empty()) UPWELL_CO_TRY(co_await pages.archive().Remove(old_parity));
   UPWELL_CO_TRY(co_await UploadParity(pages, ParityName(shard, header.Name(generation)), header,
                                       sum.parts()));
   co_return unsound;
@@ -71,6 +73,17 @@ Task<Result<ParityHeader>> CheckParity(PageStore& pages, ShardId shard, SetName 
 Task<Status> CheckMember(PageStore& pages, ShardId shard, SetMember member, ReadPace pace) {
   return CheckRange(pages, ObjectName(shard, member.pack), 0, member.size_bytes, member.checksum,
                     std::move(pace));
+}
+
+Task<Status> CheckImage(PageStore& pages, ArchivedImage image) {
+  co_return co_await ReadTwiceIfDamaged([&]() -> Task<Status> {
+    UPWELL_CO_LET(
+        block, co_await ReadRange(pages.archive(), image.object, image.offset, image.size_bytes));
+    auto check = [block, seal = ImageSeal(image.chunk, image.version)] {
+      return VerifyBlock(block, seal);
+    };
+    co_return co_await Compute(pages.runtime(), image.size_bytes, std::move(check));
+  });
 }
 
 }  // namespace upwell
