@@ -7,6 +7,7 @@
 #include "log/catalog_rules.h"
 #include "log/cover.h"
 #include "log/declarations.h"
+#include "log/level4/own_steps.h"
 #include "log/references.h"
 #include "log/step_rules.h"
 
@@ -110,6 +111,12 @@ class RunSettler {
       if (now_.HasDim(group, dim)) UPWELL_TRY(SettleGroup(group, dim));
       if (!now_.HasCoordinate(group, dim) && !IsMarked(group, dim)) continue;
       for (const std::string& inner : now_.GroupsBelow(group)) places.emplace(inner, dim);
+    }
+    // Beside a coordinate the mark changes no run. But without it, a client of 0.4.0 would take the
+    // group's steps for the outer ones, and drop them too.
+    for (const auto& [group, dim] :
+         level4::PartingGroups(draft_.before(), draft_.now(), draft_.edited_arrays())) {
+      if (now_.HasCoordinate(group, dim)) Mark(group, dim);
     }
     return std::move(changed_);
   }

@@ -213,3 +213,9 @@ def test_a_group_does_not_wait_for_members_that_an_inner_cycle_has(store, name):
     run(outer, "run1/m0")
     variable(outer, "run1/wind", 1)
     assert outer.latest() == 0
+
+
+def test_a_nest_made_beside_published_steps_shows_older_clients_that_it_is_apart(store, name):
+    """Clients of 0.4.0 drop the steps of any inner group that has their length and no mark."""
+    run(run(store, name, 3), "nest", 3)
+    assert "upwell:own_steps:time" in store._session.list(name).groups[f"{name}/nest"]
