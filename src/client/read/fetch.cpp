@@ -258,6 +258,13 @@ Task<Status> Round::Ask(Share& share) {
     for (Answered& hedge : hedges) UPWELL_CO_TRY(co_await Accept(hedge.share, hedge.reply));
     co_return Status();
   }
+  if (!reply && retry_.expired() && Now() - sent < kSilence) {
+    // The read's time has cut this try short, so what stopped the earlier ones says more.
+    retry_.NoteSilence(Silence(node).message());
+    deferred_.push_back(std::move(share));
+    troubled_ = true;
+    co_return Status();
+  }
   if (!reply) co_return co_await Defer(share, Silence(node));
   if (!reply->ok()) co_return co_await Defer(share, reply->status());
   const pb::ReadResponse& response = (*reply)->message;
@@ -487,7 +494,10 @@ pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const Rea
   share.parcel.ForEachBox([&](std::uint32_t box, std::span<const PieceRef> pieces) {
     Encode(buffer.boxes[box], pieces, request.add_selections());
   });
-  if (reader.snapshot()) request.set_snapshot(reader.snapshot()->name);
+  if (reader.snapshot()) {
+    request.set_snapshot(reader.snapshot()->name);
+    request.set_snapshot_id(reader.snapshot()->id);
+  }
   request.set_at(reader.snapshot() ? reader.snapshot()->version : 0);
   request.set_has_cells(share.history.held);
   request.set_known_lo(Raw(share.history.lo));

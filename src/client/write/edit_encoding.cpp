@@ -72,6 +72,7 @@ void EncodeSteps(std::uint64_t array, std::int64_t start, std::int64_t stop, pb:
 
 Status EncodeKind(const edit::Drop& edit, pb::Edit& out) {
   EncodeSteps(edit.array, edit.start, edit.stop, *out.mutable_drop());
+  out.mutable_drop()->set_is_declared(true);
   return {};
 }
 
@@ -122,6 +123,15 @@ Status EncodeKind(const edit::Watch& edit, pb::Edit& out) {
 Status EncodeKind(const edit::ExpectUnwritten& edit, pb::Edit& out) {
   out.mutable_expect_unwritten()->set_array(edit.array);
   out.mutable_expect_unwritten()->set_key(edit.key);
+  return {};
+}
+
+Status EncodeKind(const edit::NoteServed& edit, pb::Edit& out) {
+  pb::ServedSteps& steps = *out.mutable_note_served();
+  steps.set_array(edit.array);
+  steps.set_start(edit.start);
+  steps.set_stop(edit.stop);
+  steps.set_as_published(edit.as_published);
   return {};
 }
 

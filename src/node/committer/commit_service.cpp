@@ -306,11 +306,11 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool
   }
   if (!change.give_up()) UPWELL_TRY(state.CheckOpenFor(change));
   if (from.account.access == Access::kRead) {
-    const auto snapshots = [](const pb::Edit& edit) {
-      return edit.has_take_snapshot() || edit.has_release_snapshot();
+    const auto serves_reads = [](const pb::Edit& edit) {
+      return edit.has_take_snapshot() || edit.has_release_snapshot() || edit.has_note_served();
     };
     if (!EditsCatalog(change) || change.give_up() || WritesCells(change) ||
-        !std::ranges::all_of(change.edits(), snapshots)) {
+        !std::ranges::all_of(change.edits(), serves_reads)) {
       return {Code::kPermissionDenied, "this change needs a token that may write"};
     }
     if (change.ByteSizeLong() > kMaxReaderChangeBytes) {
