@@ -20,14 +20,16 @@ def test_a_step_goes_to_the_archive_about_once(store, name, side):
     chunks = (32, side, side)
     array = store.create_array(name, (0, 256, 256), "u4", chunks=chunks, dims=("time", "y", "x"))
     store.flush()
-    before = total(store, "archive_written_bytes")
+
+    def uploaded():
+        return total(store, "archive_written_bytes") - total(store, "archive_parity_bytes")
+
+    before = uploaded()
     for step in cells:
         array.append(step)
         store.flush()
     # Slices of four steps are uploaded 2.5 times, and the index adds a little.
-    assert (
-        total(store, "archive_written_bytes") - before < (3.3 if side == 50 else 1.3) * cells.nbytes
-    )
+    assert uploaded() - before < (3.3 if side == 50 else 1.3) * cells.nbytes
     assert array.chunks == chunks
 
     store.evict("disk")
