@@ -1,4 +1,22 @@
-# The search for bugs in 0.4.0
+# The search for bugs
+
+## In 0.5.0
+
+Each tester was a model that had written none of the change, and ran the real programs on one busy machine.
+
+| Part | Finds |
+| --- | --- |
+| [Declared datasets](declared-datasets.md) and serving, through files, xarray and the command line | 17, five of them losses. Three showed that a first fix of serving refused what 0.4.0 served well, so it was redesigned. |
+| The fixes of etcd, S3, keys and settings | 10, one of them a loss: a member of etcd that skipped entries acknowledged an append that the majority refused. |
+| [Parity](parity.md), with about 1,000 faults of single objects | 7, two of them losses. Both lay outside the packs: in the time after an upgrade, and in a backup's stamps. |
+| A recorded history on `13c10da4`: 52,092 calls, 52 faults, 87 damaged objects | No violation, and no failed call with the default timeout. The checker caught all 7 planted violations. |
+
+The history did not cover real S3, hanging objects, many writers of the same cells, ensembles, leases, TLS, or load during an upgrade.
+
+The testers also compared changed tests with their earlier form. One easing had let a real fault back in, a proxy's 416. Two stand, since parity
+costs what they measure: `BulkLoad` allows 268 s in place of 180, and a run's archive may take six times its data in place of three.
+
+## In 0.4.0
 
 All testers were models that had written none of the code. Each ran the real programs, on one busy machine, for 20 to 55 minutes.
 
@@ -32,7 +50,7 @@ Each find has a file `bug-NAME.md`.
 
 That tester's checkers were run again on `0498771e`, by the model that made the last fixes. Two records, of 111,032 calls under faults of nodes, disks, etcd and the archive, had no violation and no failed call.
 
-## The latest search
+## The last search before its release
 
 | Part | Code | Finds |
 | --- | --- | --- |
