@@ -206,7 +206,10 @@ class Commit(Catalog):
                 if left_out and all(self.arrays[path].late for path in paths):
                     raise NotModelled("one late variable would lead another")
                 for path in run:
-                    self.change(path, length=length)
+                    withdrawn, old = self.arrays[path].withdrawn, self.arrays[path].length
+                    if old and withdrawn.bit_length() == old:  # A restart covers all later steps.
+                        withdrawn |= first(length) & ~first(old)
+                    self.change(path, length=length, withdrawn=withdrawn)
 
     def given(self, path, with_late):
         """The arrays that an append has values for."""

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from stateful.declared import moves
 from stateful.declared.model import Commit, NotModelled, Refused
-from stateful.declared.rules import Catalog, Group, listed, within
+from stateful.declared.rules import Catalog, Group, listed, parent, within
 from stateful.declared.settling import settle
 from stateful.model import Finding
 
@@ -65,6 +65,9 @@ class World:
         rights = [f"{self.root}/{right}" for right in RIGHTS]
         return all(any(within(path, right) for right in rights) for path in _named(*call))
 
+    def _directly_in(self, group):
+        return [path for path in self.catalog.arrays if parent(path) == group]
+
     def sequence(self, seed):
         """Each step is a call, and then whether the restricted user makes it."""
         random = Random(seed)
@@ -86,6 +89,8 @@ class World:
         except Refused as refused:
             why = refused
         if is_restricted and not self._user_may(step[:-1]):
+            if any(self._user_may(("write", path)) for path in self._directly_in(arguments[0])):
+                return  # A group's call may change only such arrays.
             why = Refused("the user lacks the right")
         self.story.append(f"{'the user: ' * is_restricted}{name}{tuple(arguments)}")
         answer = refusal = None

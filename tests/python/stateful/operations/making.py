@@ -101,6 +101,8 @@ def _make(world, random, path, start):
     def then():
         world.forget(path)
         world.nodes.append(run)
+        if old and folder and folder.window is not None:
+            run.window = old.window
 
     folder = world.at(path.rpartition("/")[0])
     made = world.attempt(
