@@ -59,15 +59,18 @@ after a withdrawal counts from that withdrawal, so an address taken after a rest
 Noting only what is read would let a client get one variable from before an overwrite and another from after it, since a chunk's request does not say which group was opened. So an opening
 notes the written steps of all its variables, and a commit that ends one array's address ends that of every array that it overwrites. From then on, any overwrite of another variable
 of the group ends the addresses from before too. One gap is left: if variables of two different groups have steps that were unwritten or unpublished at the opening, and separate commits
-then write them, a client may get the first from before and the second from after.
+then write them, a client may get the first from before and the second from after. That breaks none of the README's promises: each commit is seen whole, and the two do not overlap.
+
+At first that held only for steps that were still listed as served. A client that read `a` at a step which a restart then withdrew could get `b` from the commit that wrote
+both again, since that ended only `a`'s address. A model found this as a tester. Both cases now end the other arrays' addresses in the same way.
 
 **Cost.** The log sees no cells, so rewriting equal values ends an address. An append from C or Fortran therefore does not write a time again that was stored ahead. A part of a write costs two lookups,
 and a record copies an array's marks once if it changes them. The first opening or read of new steps waits for one commit for each 100 arrays. None of this was timed.
-A recovery that loses writes is not noted.
+A recovery is not noted, and loses the notes since its recovery point. A closed cluster could wait for a flush after each note, but a read would then wait for the archive.
 
 **Tests.** `tests/python/test_served_versions.py` has random writes, appends and restarts, and reads every address that it has ever been given.
-Older tests that read cells which were served and then overwritten now ask `/current` first. So do the readers of the fault campaigns, for which a refusal
-is an error unless the address has moved on.
+Older tests that read cells which were served and then overwritten now ask `/current` first. The readers of the fault campaigns keep an address until it is refused, which
+is an error unless it has moved on, and the checker compares all that each address gave.
 
 ## GDAL showed fill when it reaches no server
 

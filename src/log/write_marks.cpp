@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "base/limits.h"
 #include "log/catalog_rules.h"
@@ -65,36 +66,27 @@ class Marker {
     Store(std::move(served), *view.mutable_served());
   }
 
-  bool HasGiven(ArrayId id, bool as_published, const Range& steps) const {
+  // The addresses before the version that it gives must end if those steps change. Zero is none.
+  std::uint64_t EndedBy(ArrayId id, bool as_published, const Range& steps) const {
     const View& view = Find(id, as_published);
-    return Touches(view.served(), steps) || Touches(view.former(), steps);
-  }
-
-  // Gives whether that has ended all of the view's addresses.
-  bool Change(ArrayId id, bool as_published, const Range& steps) {
-    const View& view = Find(id, as_published);
-    if (Touches(view.served(), steps)) {
-      End(id, as_published);
-      return true;
-    }
-    if (Touches(view.former(), steps)) {
-      View& edited = Edit(id, as_published);
-      edited.set_changed_at(edited.former_until());
-      edited.clear_former();
-      edited.clear_former_until();
-    }
-    return false;
+    if (Touches(view.served(), steps)) return Raw(state_.version);
+    return Touches(view.former(), steps) ? view.former_until() : 0;
   }
 
   void Change(ArrayId id, const Range& steps) {
-    for (const bool as_published : kViews) Change(id, as_published, steps);
+    for (const bool as_published : kViews)
+      EndBefore(id, as_published, EndedBy(id, as_published, steps));
   }
 
-  // The addresses that are left have given nothing yet.
-  void End(ArrayId id, bool as_published) {
+  void EndBefore(ArrayId id, bool as_published, std::uint64_t version) {
+    if (version <= Find(id, as_published).changed_at()) return;
     View& view = Edit(id, as_published);
-    view.Clear();
-    view.set_changed_at(Raw(state_.version));
+    if (version == Raw(state_.version)) view.clear_served();  // Those left have given nothing yet.
+    if (version >= view.former_until()) {
+      view.clear_former();
+      view.clear_former_until();
+    }
+    view.set_changed_at(version);
     ended_.emplace(id, as_published);
   }
 
@@ -113,13 +105,14 @@ class Marker {
   }
 
   void Install() && {
-    std::set<std::pair<std::string, bool>> groups;
+    std::set<std::tuple<std::string, bool, std::uint64_t>> groups;
     for (const auto& [id, as_published] : ended_) {
       if (const auto array = state_.catalog->Find(id))
-        groups.emplace(ParentOf(array->spec.name), as_published);
+        groups.emplace(ParentOf(array->spec.name), as_published,
+                       Find(id, as_published).changed_at());
     }
-    for (const auto& [group, as_published] : groups) {
-      if (!group.empty()) GuardOthersIn(group, as_published);
+    for (const auto& [group, as_published, until] : groups) {
+      if (!group.empty()) GuardOthersIn(group, as_published, until);
     }
     for (auto& [id, marks] : edited_) state_.write_marks.Set(id, std::move(marks));
   }
@@ -127,16 +120,21 @@ class Marker {
  private:
   // A client that has one variable from before this record must not get another from after it, even
   // in steps that were not served. Its opening has noted all published steps that it can ask for.
-  void GuardOthersIn(const std::string& group, bool as_published) {
+  void GuardOthersIn(const std::string& group, bool as_published, std::uint64_t until) {
     state_.catalog->ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
-      if (!entry.array || ended_.contains({entry.array->id(), as_published})) return true;
+      if (!entry.array) return true;
       const ArrayEntry& array = *entry.array;
       if (as_published && !array.steps.late && !array.published.runs().empty()) return true;
+      const View& old = Find(array.id(), as_published);
+      const std::int64_t length = array.spec.shape[array.layout->order_dim];
+      const bool is_guarded = old.former_until() >= until && old.former_size() == 2 &&
+                              old.former(0) == 0 && old.former(1) >= length;
+      if (is_guarded || old.changed_at() >= until) return true;
       View& view = Edit(array.id(), as_published);
       view.clear_former();
       view.add_former(0);
-      view.add_former(array.spec.shape[array.layout->order_dim]);
-      view.set_former_until(Raw(state_.version));
+      view.add_former(length);
+      view.set_former_until(std::max(view.former_until(), until));
       return true;
     });
   }
@@ -176,15 +174,16 @@ bool Overwrites(const Catalog& before, const CommittedWrite::Part& part) {
 
 void NoteWrite(Marker& marker, bool as_published, const Catalog& before,
                const CommittedWrite& write) {
-  const bool ends = std::ranges::any_of(write.parts, [&](const CommittedWrite::Part& part) {
+  std::uint64_t until = 0;
+  for (const CommittedWrite::Part& part : write.parts) {
     const Range& steps = part.box[part.array->layout->order_dim];
-    return marker.HasGiven(part.array->id(), as_published, steps) && Overwrites(before, part) &&
-           marker.Change(part.array->id(), as_published, steps);
-  });
-  if (!ends) return;
+    const std::uint64_t ended = marker.EndedBy(part.array->id(), as_published, steps);
+    if (ended > until && Overwrites(before, part)) until = ended;
+  }
+  if (until == 0) return;
   // A client that has one array from before this commit must not get another from after it.
   for (const CommittedWrite::Part& part : write.parts) {
-    if (Overwrites(before, part)) marker.End(part.array->id(), as_published);
+    if (Overwrites(before, part)) marker.EndBefore(part.array->id(), as_published, until);
   }
 }
 

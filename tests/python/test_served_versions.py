@@ -185,6 +185,29 @@ def test_variables_are_not_given_from_both_sides_of_a_write(
         opened["v"][0, 0]
 
 
+@pytest.mark.parametrize(("path", "in_one_commit"), [("u", True), ("u", False), ("inner/u", True)])
+def test_variables_are_not_given_from_both_sides_of_a_restart(
+    server, store, name, path, in_one_commit
+):
+    run = new_run(store, name, 1)
+    arrays = [run.create_array(path, (1, WIDTH), "i4", dims=("time", "x")), run["v"]]
+    opened = server.zarr(f"/zarr/{name}")
+    arrays[0][0] = arrays[1][0] = 1
+    run.publish(0)
+    assert opened[path][0, 0] == 1
+    run.unpublish(0)
+    if in_one_commit:
+        with store.transaction() as both:
+            for array in arrays:
+                both.write(array, 0, 2)
+    else:
+        arrays[0][0] = arrays[1][0] = 2
+    run.publish(0)
+    with pytest.raises(Exception, match="410"):
+        opened["v"][0, 0]
+    assert server.zarr(server.current(f"/zarr/{name}"))["v"][0, 0] == 2
+
+
 def test_a_client_of_an_ended_address_does_not_end_the_next(server, store, name):
     array = new_run(store, name, 1)["v"]
     assert cells_at(server, "", "zarr", name, 0, 0) == [0, 0]
