@@ -1,4 +1,4 @@
-"""Roles that read through `upwell serve`, with plain HTTP, and the check of a name's holders."""
+"""Roles that read through `upwell serve`, with plain HTTP, and the checks of its addresses."""
 
 import functools
 import itertools
@@ -22,6 +22,8 @@ ERRORS = {
     500: upwell.DataLoss,
     503: upwell.Unavailable,
 }
+MAX_ADDRESSES = 10  # That one read tries.
+MAX_OUTRUN = 20  # Reads in a scene, unless one is answered.
 NO_PROXY = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -34,22 +36,35 @@ def fetch(url, token):
         raise ERRORS.get(error.code, upwell.Error)(error.read().decode()) from None
 
 
+class Outrun(upwell.Error):
+    """Writes ended every address that a read tried."""
+
+
 class Browser(Client):
-    def at_current(self, path, read, token=None):
-        """Calls `read` with the prefix of the present address, and again if a write has ended it.
-        A refusal is an error only where the address is still the present one."""
+    @functools.cached_property
+    def prefixes(self):
+        """Of the address that last answered, by its path."""
+        return {}
+
+    def at_address(self, op, path, read, token=None):
+        """Calls `read` with the prefix of the address that it has, and takes the present one only
+        once that has ended. A refusal is an error where the address is still the present one."""
 
         def prefix():
             address = fetch(f"{self.site.server}/current{path}", token or self.site.token)
             return address.decode().strip().removesuffix(path)
 
-        now = prefix()
-        while True:
+        if path not in self.prefixes:
+            self.prefixes[path] = prefix()
+        for _ in range(MAX_ADDRESSES):
+            op.facts["address"] = tried = self.prefixes[path]
             try:
-                return read(now)
+                return read(tried)
             except upwell.Dropped:
-                if now == (now := prefix()):
+                self.prefixes[path] = prefix()
+                if self.prefixes[path] == tried:
                     raise
+        raise Outrun(path)
 
     def dap(self, group, indices, prefix=""):
         """One request for some of a group's arrays, by their numbers. All must be of float64."""
@@ -81,7 +96,7 @@ class Browser(Client):
         with self.record.observe("read", by="zarr", **facts) as op:
             name = f"{scene.name}/a0"
             read = functools.partial(self.chunk, name, at, scene.chunk, token)
-            self.note(op, box, self.at_current(f"/zarr/{name}", read, token))
+            self.note(op, box, self.at_address(op, f"/zarr/{name}", read, token))
 
     def zarr_reader(self):
         while True:
@@ -97,7 +112,7 @@ class Browser(Client):
             with self.record.observe("read", by="dap") as op:
                 indices = {box.array: scene.index(box) for box in boxes}
                 read = functools.partial(self.dap, scene.name, indices)
-                found = self.at_current(f"/dap/{scene.name}", read)
+                found = self.at_address(op, f"/dap/{scene.name}", read)
                 op.facts["seen"] = [*itertools.chain(*map(scene.seen, boxes, found))]
             yield
 
@@ -154,6 +169,21 @@ class Browser(Client):
                     (cells,) = self.dap(name, {0: [slice(0, 1)] * 3}, at)
                 op.facts["numbers"] = np.unique(cells).tolist()
             yield
+
+
+def check_addresses(ops):
+    """Yields a sentence for each read that got another write in a cell than its address had given,
+    and one if no address lasted for a read."""
+    reads, given = [op for op in ops if "address" in op.facts], {}
+    for op in reads:
+        if op.outcome == OK:
+            atoms = given.setdefault(op.facts["address"], {})
+            for write, mask in op.facts["seen"]:
+                if others := [other for other in atoms if other != write and atoms[other] & mask]:
+                    yield f"one address gave the writes {others} and {write} in a cell: {op}"
+                atoms[write] = atoms.get(write, 0) | mask
+    if not given and sum(op.outcome == Outrun.__name__ for op in reads) > MAX_OUTRUN:
+        yield "every address ended before it had answered"
 
 
 def check_holders(ops):

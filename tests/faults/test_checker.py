@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from attached import SPOILED, AttachedLife, check_attached
 from box_check import check_boxes
-from browsers import check_holders
+from browsers import check_addresses, check_holders
 from edges import check_tips
 from history import OK, UNKNOWN, Op
 from lives import DROPPED, LENGTHENED, REMOVED, WIDENED, WRITTEN, Life, check_lives
@@ -195,6 +195,22 @@ def test_a_user_is_served_until_its_revocation_and_not_after():
     assert not violations(15, DENIED)
     assert violations(15, OK)
     assert violations(5, DENIED)
+
+
+def test_an_address_gives_one_write_in_each_cell():
+    def violations(seen, address):
+        first = read(1, 2, {FILL: 0b001, 1: 0b010}, address="")
+        return list(check_addresses([first, read(3, 4, seen, address=address)]))
+
+    assert not violations({1: 0b010, 2: 0b100}, "") + violations({2: 0b111}, "/at/7")
+    assert violations({2: 0b010}, "")
+    assert violations({1: 0b001}, "")
+
+
+def test_some_address_must_last_for_a_read():
+    outrun = [op("read", start, "Outrun", address=f"/at/{start}") for start in range(30)]
+    assert list(check_addresses(outrun))
+    assert not list(check_addresses([*outrun, read(40, 41, {1: 1}, address="/at/40")]))
 
 
 def test_a_name_gives_its_holder_and_is_free_only_while_it_changes_hands():

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from attached import check_attached, spoiled_looks
 from box_check import check_boxes
-from browsers import check_holders
+from browsers import Outrun, check_addresses, check_holders
 from edges import check_tips
 from history import OK, UNKNOWN, read_history
 from lives import check_lives
@@ -30,6 +30,7 @@ CHECKS = {
 PLANNED_STOPS = "rolling_restart", "rolling_upgrade", "upgrade_some"
 ALWAYS_ALLOWED = {OK, "Unavailable", ABANDONED}
 ALSO_ALLOWED = {
+    "read": {Outrun.__name__},
     "wait": {"TimedOut"},
     "steps": {"Dropped"},
     "look": {"Dropped", "NotFound"},
@@ -101,7 +102,7 @@ def judge(directory):
         check = CHECKS.get(name, check_steps if isinstance(scene, Series) else check_boxes)
         verdict.failed_in_planned_stops += len(failed_in_planned_stops(ops, faults))
         found = [*check_users(ops), *check_ranks(ops), *check_tips(ops), *check(ops)]
-        found += check_outcomes(ops, faults)
+        found += [*check_addresses(ops), *check_outcomes(ops, faults)]
         verdict.violations += [f"{name}: {sentence}" for sentence in found]
         verdict.counts.update((op.kind, op.outcome) for op in ops)
         if name == "calm":
