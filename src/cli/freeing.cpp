@@ -63,7 +63,14 @@ Result<bool> CommitAndTell(const Cluster& cluster, const Arguments& arguments,
                            const Result<Transaction>& transaction) {
   UPWELL_TRY(transaction);
   const bool dry = arguments.contains("dry_run");
-  UPWELL_LET(freed, cluster.WouldFree(arguments.at("name"), transaction->edits));
+  auto trial = cluster.WouldFree(arguments.at("name"), transaction->edits);
+  // The trial lacks the declarations of groups that the caller may not read, so the log judges.
+  if (!dry && !trial.ok() && trial.status().code() == Code::kInvalidArgument) {
+    UPWELL_TRY(cluster.Commit(*transaction));
+    fmt::print("Done. What that has freed depends on a group that you may not read.\n");
+    return true;
+  }
+  UPWELL_LET(freed, std::move(trial));
   const std::vector<std::string> lines = LinesFor(cluster, PlainName(arguments.at("name")), freed);
   if (!dry) UPWELL_TRY(cluster.Commit(*transaction));
   for (const std::string& line : lines) fmt::print("{} {}\n", dry ? "Would free" : "Freed", line);

@@ -65,6 +65,19 @@ def test_only_finished_cycles_count(cluster):
     assert sorted(store["fc"]) == ["run10", "run_mean"]
 
 
+def test_a_user_who_may_read_only_its_cycle_can_finish_it(cluster, tmp_path):
+    store, user = cluster.connect(), tmp_path / "model"
+    for name, published in {"run1": 4, "run2": 1}.items():
+        new_run(store, f"fc/{name}", published)
+    store["fc"].set_cycles("run%n", steps=4)
+    store["fc"].retain_cycles(1)
+    cluster.run("user", "add", "model", "--read", "fc/run2", "--write", "fc/run2", "--out", user)
+    assert "no cycle" in refusal(cluster, "finish", "fc/run2/sst", "--credentials", user)
+    said = cluster.run("finish", "fc/run2", "--credentials", user).stdout
+    assert "may not read" in said and "run1" not in said
+    assert sorted(store["fc"]) == ["run2"]
+
+
 def test_steps_run_along_time_unless_the_group_says_otherwise(cluster):
     new_run(cluster.connect(), "run", 2, dim="lead")
     assert "set_steps" in refusal(cluster, "publish", "run", "--step", "2")
