@@ -10,6 +10,7 @@ from test_c_appends import append  # noqa: F401
 from test_open_clients import _running, server, store  # noqa: F401
 
 import upwell
+from upwell import _native
 from upwell._serving import dap, views, zarr_store
 from upwell._serving.addresses import Address
 
@@ -318,6 +319,15 @@ def test_a_write_during_a_request_fails_it(store, name, monkeypatch, key):
     monkeypatch.setattr(protocol, "shared_handle", overtaken)
     with pytest.raises(upwell.Dropped, match="two versions"):
         protocol.answer(query)
+
+
+@pytest.mark.parametrize("key", ["/zarr/{}/v/c/0/0", "/zarr/{}/zarr.json", "/dap/{}.dods"])
+def test_nothing_is_served_until_the_cluster_notes_served_steps(store, name, monkeypatch, key):
+    append_whole(new_run(store, name, 0), 0)
+    monkeypatch.setattr(_native.ArrayInfo, "writes", None)  # As in a listing before the upgrade.
+    query = views.Query(store._session, Address.parse(key.format(name)), "v", "")
+    with pytest.raises(upwell.Unavailable, match=r"needs 0\.5\.0 on every node"):
+        (dap if "dap" in key else zarr_store).answer(query)
 
 
 def test_an_address_of_a_version_to_come_is_refused(server, store, name):
