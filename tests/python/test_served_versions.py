@@ -10,6 +10,7 @@ from test_c_appends import append  # noqa: F401
 from test_open_clients import _running, server, store  # noqa: F401
 
 import upwell
+from upwell import _native
 from upwell._serving import dap, views, zarr_store
 from upwell._serving.addresses import Address
 
@@ -185,6 +186,29 @@ def test_variables_are_not_given_from_both_sides_of_a_write(
         opened["v"][0, 0]
 
 
+@pytest.mark.parametrize(("path", "in_one_commit"), [("u", True), ("u", False), ("inner/u", True)])
+def test_variables_are_not_given_from_both_sides_of_a_restart(
+    server, store, name, path, in_one_commit
+):
+    run = new_run(store, name, 1)
+    arrays = [run.create_array(path, (1, WIDTH), "i4", dims=("time", "x")), run["v"]]
+    opened = server.zarr(f"/zarr/{name}")
+    arrays[0][0] = arrays[1][0] = 1
+    run.publish(0)
+    assert opened[path][0, 0] == 1
+    run.unpublish(0)
+    if in_one_commit:
+        with store.transaction() as both:
+            for array in arrays:
+                both.write(array, 0, 2)
+    else:
+        arrays[0][0] = arrays[1][0] = 2
+    run.publish(0)
+    with pytest.raises(Exception, match="410"):
+        opened["v"][0, 0]
+    assert server.zarr(server.current(f"/zarr/{name}"))["v"][0, 0] == 2
+
+
 def test_a_client_of_an_ended_address_does_not_end_the_next(server, store, name):
     array = new_run(store, name, 1)["v"]
     assert cells_at(server, "", "zarr", name, 0, 0) == [0, 0]
@@ -295,6 +319,15 @@ def test_a_write_during_a_request_fails_it(store, name, monkeypatch, key):
     monkeypatch.setattr(protocol, "shared_handle", overtaken)
     with pytest.raises(upwell.Dropped, match="two versions"):
         protocol.answer(query)
+
+
+@pytest.mark.parametrize("key", ["/zarr/{}/v/c/0/0", "/zarr/{}/zarr.json", "/dap/{}.dods"])
+def test_nothing_is_served_until_the_cluster_notes_served_steps(store, name, monkeypatch, key):
+    append_whole(new_run(store, name, 0), 0)
+    monkeypatch.setattr(_native.ArrayInfo, "writes", None)  # As in a listing before the upgrade.
+    query = views.Query(store._session, Address.parse(key.format(name)), "v", "")
+    with pytest.raises(upwell.Unavailable, match=r"needs 0\.5\.0 on every node"):
+        (dap if "dap" in key else zarr_store).answer(query)
 
 
 def test_an_address_of_a_version_to_come_is_refused(server, store, name):
