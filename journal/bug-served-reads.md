@@ -72,6 +72,12 @@ A recovery is not noted, and loses the notes since its recovery point. A closed 
 Older tests that read cells which were served and then overwritten now ask `/current` first. The readers of the fault campaigns keep an address until it is refused, which
 is an error unless it has moved on, and the checker compares all that each address gave.
 
+### Open: a recovery forgets what was served
+
+The notes are records of the log, so `recover` loses those after its point, even if the cluster was closed and no write is lost. A later write to such a step
+then ends no address. A note could wait for the archive in a closed cluster, but reads would then wait too, and an open cluster would keep the gap. A recovery could end
+every address, but then no plain address would outlast a Slurm job. `test_an_address_gives_one_version_across_a_recovery` is expected to fail.
+
 ## GDAL showed fill when it reaches no server
 
 No code of Upwell's runs then, so only what GDAL was told beforehand can make it fail. Its Zarr driver takes a chunk that it cannot open for an

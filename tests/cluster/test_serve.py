@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from harness import upwell
 from served import COMMAND, needs, serving, tool
 
 CELLS = np.arange(1, 4 * 6000 + 1, dtype="f4").reshape(4, 6000)
@@ -53,6 +54,21 @@ def test_each_caller_has_its_own_rights_until_it_is_revoked(cluster, server):
             file["sst"][1]
     for key in keys:
         assert server.get(key.format("public"))[0] in (401, 403)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log forgets what was served")
+def test_an_address_gives_one_version_across_a_recovery(cluster):
+    key, reader = "/zarr/public/sst/c/0/0", cluster.dir / "credentials/reader"
+    cluster.run("close")
+    with serving(cluster.address, reader) as server:
+        first = server.get(key)
+    cluster.down()
+    upwell("recover", "--dir", cluster.dir, "--discard-etcd")
+    cluster.up()
+    cluster.connect()["public/sst"][0] = 0
+    with serving(cluster.address, reader) as server:
+        second = server.get(key)
+    assert second[0] == 410 or second == first
 
 
 def drop(cluster):
