@@ -56,7 +56,9 @@ A second tester, also a model, used files, xarray and the command line, and repo
 - `mode="w"` on a member forgot its `retain(None)`. Times that the group named as a coordinate after `retain` stayed under the window. Both are fixed.
 - `--dry-run` had its own copy of the window's rule, and was wrong within an hour of the rule's first fix. It now puts a copy of the catalog through the log's code
   (`client/catalog/freeing.cpp`), so it also serves `set-members`, `set-cycles` and `finish`.
-- Two follow from the rules, and the manual says so. A dataset with no `time` of its own joins the run that it is stored in, also from a file. And whatever a
+- A netCDF file with a dimension `time` but no coordinate joined the run that it was imported into, whose window freed it. I first took that for rule 1.
+  But the file says where its dimension is defined, so its root is now marked like its inner groups.
+- Two follow from the rules, and the manual says so. A dataset from xarray or Zarr with no `time` of its own joins the run that it is stored in. And whatever a
   cycle has in its own run counts as its forecast, inputs too. No rule can tell these from a nest and a forecast without guessing.
 - A run of 0.4.0's manual whose nest has its own `time`, and is written by index, no longer covers the nest, with no error. The same bytes are a climatology in a run, so the changelog names it.
 

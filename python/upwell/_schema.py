@@ -173,15 +173,15 @@ def array_specs(
 
 def _held_dims(schema: Schema, steps: str) -> dict[str, set[str]]:
     """For each group, the dimensions without a coordinate that it takes from no group above: its
-    file defines them there, or they have another length. The root only holds its inner groups'
-    steps, so that it may still use the coordinates of the place where it is stored."""
+    file defines them there, or they have another length. The root only holds its steps, so
+    that it may still use the other coordinates of the place where it is stored."""
     sizes, held, seen = schema.sizes(), dict[str, set[str]](), dict[str, dict[str, int]]()
     for path in sorted(schema.groups):
         defined = {dim for dim, *_ in schema.groups[path].notes.get("dimensions", [])}
         above = seen.get(parent_of(path), {}) if path else {}
         seen[path] = above | sizes[path]
         if not path:
-            defined &= {steps} if any(steps in own for at, own in sizes.items() if at) else set()
+            defined &= {steps}
         own = defined | {
             dim for dim, length in sizes[path].items() if above.get(dim, length) != length
         }

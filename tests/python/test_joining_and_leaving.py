@@ -219,3 +219,14 @@ def test_a_nest_made_beside_published_steps_shows_older_clients_that_it_is_apart
     """Clients of 0.4.0 drop the steps of any inner group that has their length and no mark."""
     run(run(store, name, 3), "nest", 3)
     assert "upwell:own_steps:time" in store._session.list(name).groups[f"{name}/nest"]
+
+
+@pytest.mark.parametrize("months", [3, 12])
+def test_a_file_that_defines_time_stays_out_of_the_run_above(store, name, tmp_path, months):
+    normals = xr.Dataset({"normal": (("time", "x"), np.ones((months, 2)))})
+    normals.to_netcdf(tmp_path / "normals.nc")
+    (outer := run(store, name, 3)).retain(1)
+    upwell.import_files(tmp_path / "normals.nc", store, f"{name}/normals", workers=1)
+    outer.append({"time": 100, "sst": ROW})
+    assert outer["sst"].dropped == [range(3)]
+    assert (outer["normals/normal"][:] == normals["normal"].values).all()
