@@ -15,8 +15,10 @@ DEPENDENCIES = Path(__file__).resolve().parents[1] / "packaging/dependencies.txt
 NEVER_INSTALLED = ["public samples", "ThreadSanitizer"]
 
 
-def excuses() -> list[str]:
+def excuses(stage: str) -> list[str]:
     words = list(NEVER_INSTALLED)
+    if stage != "newest":  # Python 3.11 holds the other stages at zarr 3.1.
+        words.append("zarr is too old")
     if os.environ.get("UPWELL_PACKAGES") == "conda":
         rows = re.findall(r"^(?:test|newer) +(\S+) +-$", DEPENDENCIES.read_text(), re.MULTILINE)
         words += [re.split("[-,]", names)[0] for names in rows if "etcd" not in names]
@@ -30,9 +32,9 @@ def excuses() -> list[str]:
 
 
 def main() -> None:
-    excused = re.compile(rf"\b({'|'.join(excuses())})\b", re.IGNORECASE)
     unexcused = []
     for report in sys.argv[1:]:
+        excused = re.compile(rf"\b({'|'.join(excuses(Path(report).stem))})\b", re.IGNORECASE)
         for case in ElementTree.parse(report).iter("testcase"):
             skipped = case.find("skipped")
             if skipped is None or skipped.get("type") == "pytest.xfail":

@@ -92,6 +92,7 @@ The machine was shared, with a load of 50 to 230 on 32 cores. Each row has fresh
 | f9355dbe | A cluster | 1,925, from 5000000 | 1: the model forbade a user to grow a group whose only array it may write |
 | f9355dbe | A cluster | 1,390, from 6000000 | 1: the model did not count steps that a resize adds after a restart as withdrawn |
 | f9355dbe | The older test | 271, from 7000000 | 1: it did not know that a replaced member keeps its window |
+| After those three were mended | A cluster | 2,500, from 8000000 | **0**, in 79,542 calls |
 
-Only the first finding of each kind was read. The model was mended for the last three, and their seeds now pass, but no long run followed. So restores and restricted users have had
-under 6,000 fresh sequences, and no long run on a cluster has ended without a finding.
+Only the first finding of each kind was read. Restores and restricted users have had about 8,400 fresh sequences, and only the last 2,500 with today's model.
+The older test has had no long run since its model was mended.
