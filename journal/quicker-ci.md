@@ -3,8 +3,17 @@
 `.ci/run` of 0.4.0 took 30 minutes on 32 cores, and finished work waited for it. Its fourteen stages ran one after another.
 Some left most cores idle while clusters waited, and others filled them all. The aim was 15 minutes, without testing less.
 
-All figures here come from a machine that other builds were using, at a load of 50 to 100. So they are processor seconds,
+The figures for single steps come from a machine that other builds were using, at a load of 50 to 100. So they are processor seconds,
 mostly of single runs, and are higher than on a quiet machine.
+
+Two whole runs were timed in fresh clones. In each, a step failed, but all steps ran.
+
+| Code | ccache | The machine | Wall time | Processor time |
+| --- | --- | --- | --- | --- |
+| `75d94cdb` | Partly cold | Shared with other builds and clusters | 22 min 26 s | 372 min |
+| `d4aad0ce` | Warm | Quiet | 11 min 24 s, with a test that hung for 5 min | 231 min |
+
+No run with empty caches has been timed on a quiet machine. The hang was pytest's: with `CI` set, it shows the whole difference of two long byte strings, even for an expected failure.
 
 ## Where the time goes
 

@@ -68,7 +68,8 @@ def test_an_address_gives_one_version_across_a_recovery(cluster):
     cluster.connect()["public/sst"][0] = 0
     with serving(cluster.address, reader) as server:
         second = server.get(key)
-    assert second[0] == 410 or second == first
+    is_same = second == first  # In CI, pytest would take minutes to show how they differ.
+    assert second[0] == 410 or is_same
 
 
 def drop(cluster):
