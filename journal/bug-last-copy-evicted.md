@@ -50,3 +50,33 @@ stay, for packs that parity cannot rebuild.
 
 **Tests.** `LastCopy.*` in `tests/scenarios/last_copy_test.cpp`, `LastCopies.KeepTheirRoomWhileWritesFillTheDisk`, `DiskCache.KeepsALastCopyForAsLongAsItIsOne`,
 and `DiskCache.ShrinksNoFurtherThanItsLastCopiesAllow`. `tests/cluster/test_last_copy.py` now passes by parity.
+
+## Between an upgrade and parity
+
+A pack that 0.4.0 wrote has no parity until its upgraded owner has read it. A first fix had the owner check the archive's copy of each cached block, and evict those
+last until then. It left three gaps, and a scenario with 48 damaged chunks showed each.
+
+| Gap | Chunks lost |
+| --- | --- |
+| The journal grows, and takes the blocks' room. | 30 |
+| The damage comes after the check. | 38 |
+| Only the shard's second node has the blocks, and `upwell evict` runs. | 48 |
+| Only a node that no longer keeps the shard has them. Nobody asked it. | 48 |
+
+**The rule** is now that no node evicts or replaces a cached block until it knows that the block's pack has parity. `ParityWatch` learns that from the archive's listing,
+and the cache's listing keeps a bit for each block, which 0.4.0 leaves clear. The check was deleted. The rescuer asks every node for a copy.
+
+| Option | Why not |
+| --- | --- |
+| Keep all blocks of a shard until all its packs have parity | Shards get their sets in turn, so every cache would stand still until the whole archive is done. Not built. |
+| Keep what is known only in memory | After any restart in an outage of the archive, a full cache would leave writes no room. Not built. |
+| Have owners say so in the log | No new record may be logged until the last node is upgraded. Not built. |
+
+**Cost.** While a full cache waits for parity, the journal has a sixteenth of the disk, and more as packs are done. Writers go at the archive's rate, and fail that much sooner if it is away or full.
+A node lists a shard once in each run, if it caches its blocks without owning it.
+
+**Wrong guesses.** A new cluster does not begin at the newest level, so at first its blocks waited too, and a second node missed some overwrites.
+And the bits were not saved unless a block changed as well.
+
+**Tests.** `OlderPacks*` in the scenarios, and `DiskCache.KeepsABlockUntilItsPackIsKnownToHaveParity`. `Parity.ACachedChunkOfADamagedOlderPackIsFoundEvenInAFullArchive` relied on the
+deleted check. It now waits for the scrub's first pass, and tries an eviction before that.

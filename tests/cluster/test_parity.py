@@ -64,6 +64,27 @@ def test_a_backup_and_a_stopped_archive_are_read_through_their_parity(make_clust
     assert np.array_equal(cluster.connect()["a"][:], CELLS)
 
 
+def test_a_folder_in_a_packs_place_is_set_aside(make_cluster, tmp_path):
+    cluster, backup = store(make_cluster), tmp_path / "backup"
+    cluster.run("backup", backup)
+    cluster.run("evict", "--tier", "disk")
+    packs = {
+        pack: pack.read_bytes() for pack in map(largest_pack, [cluster.dir / "archive", backup])
+    }
+    cluster.down()
+    for pack in packs:
+        pack.unlink()
+        pack.mkdir()
+        (pack / "notes").write_text("mine")
+    cluster.up()
+    assert np.array_equal(cluster.connect()["a"][:], CELLS)
+    cluster.run("backup", backup)
+    wait_until(lambda: all(pack.is_file() for pack in packs))
+    for pack, sound in packs.items():
+        assert pack.read_bytes() == sound
+        assert [path.read_text() for path in pack.parent.glob("*/notes")] == ["mine"]
+
+
 def test_packs_without_parity_get_it(make_cluster):
     cluster = store(make_cluster)
     cluster.down()

@@ -278,6 +278,8 @@ TEST(Parity, ACachedChunkOfADamagedOlderPackIsFoundEvenInAFullArchive) {
   c.archive.capacity_bytes = kMiB;
   c.scenario.cluster.node_options().limits.parity.enabled = true;
   c.Restart();
+  std::ignore = c.world.Run(Evict(c.client, true));
+  c.world.RunFor(10s);  // The scrub's first pass finds it.
   EXPECT_EQ(c.Total("repaired_images"), 1);
 }
 

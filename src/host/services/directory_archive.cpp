@@ -65,7 +65,14 @@ Status PutFile(const fs::path& draft, const fs::path& path, std::span<const Byte
     posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
   UPWELL_TRY(MakeDirectories(path.parent_path()));
-  UPWELL_TRY(RenameFile(draft, path));
+  Status renamed = RenameFile(draft, path);
+  // A folder in the object's place is somebody else's, so it is kept under another name.
+  if (std::error_code error; !renamed.ok() && fs::is_directory(path, error)) {
+    UPWELL_TRY(
+        RenameFile(path / "", fmt::format("{}_{}", path.native(), draft.filename().native())));
+    renamed = RenameFile(draft, path);
+  }
+  UPWELL_TRY(renamed);
   std::move(discard).Cancel();
   return {};
 }

@@ -79,9 +79,10 @@ Answered<WarmMethod> Inspector::Warm(const pb::WarmRequest& request) {
 Answered<EvictMethod> Inspector::Evict(const pb::EvictRequest& request) {
   Answer<pb::EvictResponse> answer;
   if (request.disk()) {
-    UPWELL_CO_LET(waits, request.has_after() ? scrubber_.AwaitsParity() : Result<bool>(false));
-    if (waits) {
-      co_await Sleep(kSlice);
+    Result<bool> waits = false;
+    if (request.has_after()) waits = co_await scrubber_.AwaitsParity(Now() + kSlice);
+    UPWELL_CO_TRY(waits);
+    if (*waits) {
       answer.message.mutable_after();
       co_return answer;
     }

@@ -15,6 +15,8 @@ constexpr std::int64_t kLeftDivisor = 8;
 constexpr std::int64_t kMostLeftBytes = kGiB;
 // A file system with less room counts as a failed disk, once a write meets its end.
 constexpr std::int64_t kLeastDiskBytes = 16 * kMiB;
+// A cache that could not shrink is left alone for so many times as long as it tried.
+constexpr int kRestsPerFailedShrink = 4;
 constexpr Duration kWriteIsExpected = 10s;
 constexpr Duration kCacheLimitLasts = 10min;
 
@@ -50,9 +52,9 @@ Task<bool> DiskShare::MakeRoom(std::int64_t bytes) {
   const auto turn = co_await resizing_.Acquire();
   const std::int64_t capacity = CacheCapacity(step_bytes() / 2);
   if (capacity >= cache_capacity_bytes_) co_return true;
-  co_await cache_.SetCapacity(capacity);
-  cache_capacity_bytes_ = cache_.capacity_bytes();
-  co_return cache_capacity_bytes_ <= std::max(capacity, CacheCapacity(0));
+  co_await ResizeCache(capacity);
+  co_return cache_capacity_bytes_ <=
+      std::max(capacity, disk_bytes_ - journal_bytes() - step_bytes());
 }
 
 Task<> DiskShare::Adjust() {
@@ -64,8 +66,16 @@ Task<> DiskShare::Adjust() {
   const std::int64_t capacity = CacheCapacity(step_bytes() / 2);
   if (capacity == cache_capacity_bytes_) co_return;
   cache_capacity_bytes_ = std::max(cache_capacity_bytes_, capacity);
-  co_await cache_.SetCapacity(capacity);
+  co_await ResizeCache(capacity);
+}
+
+Task<> DiskShare::ResizeCache(std::int64_t capacity_bytes) {
+  const MonotonicTime began = Now();
+  if (capacity_bytes < cache_.capacity_bytes() && began < next_shrink_) co_return;
+  co_await cache_.SetCapacity(capacity_bytes);
   cache_capacity_bytes_ = cache_.capacity_bytes();
+  if (cache_capacity_bytes_ > capacity_bytes)
+    next_shrink_ = Now() + kRestsPerFailedShrink * (Now() - began);
 }
 
 std::int64_t DiskShare::step_bytes() const {

@@ -33,7 +33,7 @@ class DiskShare {
   // Looks at the file system's free room. The two calls below do so themselves.
   Task<> Measure();
   // Shrinks the cache if it must. Hand the bytes to the journal before the next suspension.
-  // Gives false if the cache needs the room for last copies.
+  // Gives false if the cache needs the room for blocks that may be last copies.
   Task<bool> MakeRoom(std::int64_t bytes);
   // Grows the cache, or shrinks it ahead of need, so that a writer seldom waits for that.
   Task<> Adjust();
@@ -44,6 +44,7 @@ class DiskShare {
     MonotonicTime until = MonotonicTime::min();
   };
 
+  Task<> ResizeCache(std::int64_t capacity_bytes);
   std::int64_t step_bytes() const;
   std::int64_t CacheCapacity(std::int64_t incoming_bytes) const;
 
@@ -57,6 +58,7 @@ class DiskShare {
   std::int64_t unmeasured_bytes_ = 0;  // That may be admitted before the next look.
   Passing largest_write_;
   Passing cache_limit_;  // After the journal has found no room.
+  MonotonicTime next_shrink_ = MonotonicTime::min();
   Semaphore resizing_{1};
 };
 

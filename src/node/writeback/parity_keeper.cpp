@@ -12,18 +12,17 @@ constexpr int kPeriodsAfterFailure = 5;
 constexpr int kRestsPerFailure = 10;
 // Someone may restore a damaged pack at any time.
 constexpr Duration kUnsoundPackRest = 10min;
-constexpr std::size_t kChecksAtOnce = 16;
 
 }  // namespace
 
 ParityKeeper::ParityKeeper(const LogView& log, const NodeOptions& options, RootWriter& roots,
-                           Counters& counters, TierManager& tiers, OnDamage on_damage)
+                           Counters& counters, TierManager& tiers)
     : log_(log),
       options_(options),
       roots_(roots),
       archive_(roots.archive()),
       tiers_(tiers),
-      on_damage_(std::move(on_damage)),
+      watch_(log, options, tiers),
       repaired_packs_(counters["repaired_packs"]),
       repaired_parity_(counters["repaired_parity"]),
       packs_without_parity_now_(counters["packs_without_parity_now"]),
@@ -33,6 +32,7 @@ ParityKeeper::ParityKeeper(const LogView& log, const NodeOptions& options, RootW
 Task<> ParityKeeper::Run() {
   if (!options_.limits.parity.enabled) co_return;
   Scope scope;
+  scope.Spawn(watch_.Run());
   scope.Spawn(MendWhatReadsMeet());
   for (bool busy = false;;) {
     if (!std::exchange(busy, false)) co_await Sleep(options_.upkeep_period / 2);
@@ -49,17 +49,11 @@ Task<> ParityKeeper::Run() {
       }
       const MonotonicTime began = Now();
       const Version revision = log_.RootOf(id).revision;
-      const bool checks = !looks && !shard.unchecked_packs.empty();
-      const Status status = co_await (looks    ? Look(id)
-                                      : checks ? CheckNextImages(id)
-                                               : StoreNextSet(id));
+      const Status status = co_await (looks ? Look(id) : StoreNextSet(id));
       (looks ? shard.look_trouble : shard.work_trouble) = status;
       // No pack can be told from another until the index has been rebuilt.
-      if (status.code() == Code::kDataLoss && (looks || checks) &&
-          log_.RootOf(id).revision == revision) {
+      if (status.code() == Code::kDataLoss && looks && log_.RootOf(id).revision == revision)
         shard.has_looked = true;
-        shard.unchecked_packs.clear();
-      }
       if (!status.ok()) {
         if (!looks && !std::exchange(shard.has_warned, true))
           spdlog::warn("cannot store parity for shard {}: {}", Raw(id), status.message());
@@ -76,7 +70,7 @@ Task<> ParityKeeper::Run() {
       UpdateGauge();
       busy |= !shard.work.sets.empty();
       // While others use the archive, it works half of the time.
-      if (!looks && !checks) co_await archive_.AwaitIdle(Now() + (Now() - began));
+      if (!looks) co_await archive_.AwaitIdle(Now() + (Now() - began));
     }
   }
 }
@@ -110,15 +104,6 @@ Result<bool> ParityKeeper::IsCatchingUp() {
   return is_behind;
 }
 
-bool ParityKeeper::AwaitsCheck(const ChunkKey& chunk) const {
-  const auto array = log_.state().catalog->FindReadable(chunk);
-  if (!options_.limits.parity.enabled || array == nullptr) return false;
-  const ShardId id = array->layout->ShardOf(chunk);
-  const auto shard = shards_.find(id);
-  return log_.Owns(id) && (shard == shards_.end() || !shard->second.has_looked ||
-                           !shard->second.unchecked_packs.empty());
-}
-
 void ParityKeeper::UpdateGauge() {
   packs_without_parity_now_ = 0;
   for (const auto& [id, shard] : shards_) packs_without_parity_now_ += shard.lacking_count;
@@ -130,9 +115,9 @@ Task<Result<ParityWork>> ParityKeeper::Plan(ShardId id) {
   const bool is_short = shards_.at(id).lacked_room || co_await roots_.IsShortOfRoom();
   if (is_short && !roots_.recoverable_roots().empty()) {
     const std::vector<ShardRoot> earlier(1, roots_.recoverable_roots()[Raw(id)]);
-    co_return co_await tiers_.index().PlanParity(log_.RootOf(id), earlier, Freeing::kAll);
+    co_return co_await watch_.Plan(id, earlier, Freeing::kAll);
   }
-  UPWELL_CO_LET(work, co_await tiers_.index().PlanParity(log_.RootOf(id)));
+  UPWELL_CO_LET(work, co_await watch_.Plan(id));
   for (NewSet& set : work.sets) set.old_parity.clear();
   co_return work;
 }
@@ -160,40 +145,13 @@ Task<Status> ParityKeeper::Look(ShardId id) {
     if (!set.replaces()) shard.lacking_count += std::ssize(set.packs);
     const auto is_unsound = [&](const StoredPack& pack) { return shard.unsound.contains(pack.id); };
     if (std::erase_if(set.packs, is_unsound) > 0) set.old_parity.clear();
-    if (set.replaces()) continue;
-    shard.unread_count += std::ssize(set.packs);
-    if (shard.has_looked) continue;
-    for (const StoredPack& pack : set.packs) shard.unchecked_packs.insert(ObjectName(id, pack.id));
+    if (!set.replaces()) shard.unread_count += std::ssize(set.packs);
   }
   shard.has_looked = true;
-  if (shard.unread_count == 0) shard.unchecked_packs.clear();
   std::erase_if(work->sets, [](const NewSet& set) { return set.packs.empty(); });
   std::ranges::reverse(work->sets);
   shard.work = *std::move(work);
   shard.due = shard.unsound.empty() ? kNever : Now() + kUnsoundPackRest;
-  co_return Status();
-}
-
-// This takes as long as the cache is large, and needs no room. Parity takes the whole archive's
-// time.
-Task<Status> ParityKeeper::CheckNextImages(ShardId id) {
-  Shard& shard = shards_.at(id);
-  const auto images = co_await tiers_.index().ImagesAfter(log_.RootOf(id), shard.checked_through);
-  UPWELL_CO_TRY(images);
-  UPWELL_CO_TRY(co_await ForEach(images->size(), kChecksAtOnce, [&](std::size_t i) -> Task<Status> {
-    const ArchivedImage& image = (*images)[i];
-    if (image.size_bytes == 0 || !shard.unchecked_packs.contains(image.object) ||
-        tiers_.disk().VersionOf(image.chunk) != image.version) {
-      co_return Status();
-    }
-    const auto memory = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, image.size_bytes);
-    const Status checked = co_await CheckImage(tiers_.index().pages(), image);
-    if (!IsLoss(checked.code()) && !archive_.Hangs(image.object)) co_return checked;
-    on_damage_(id, image);
-    co_return Status();
-  }));
-  if (images->empty()) shard.unchecked_packs.clear();
-  if (!images->empty()) shard.checked_through = images->back().chunk;
   co_return Status();
 }
 

@@ -1,7 +1,6 @@
 // Keeps each pack of an owner's shards in a whole set, and stores damaged packs again.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -9,6 +8,7 @@
 #include "base/counters.h"
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
+#include "node/writeback/parity_watch.h"
 #include "node/writeback/root_writer.h"
 #include "tiers/archive/stored_sets.h"
 #include "tiers/tier_manager.h"
@@ -20,11 +20,8 @@ namespace upwell {
 // The collector deletes a set once it sees the new one. Only a full archive cannot wait for that.
 class ParityKeeper {
  public:
-  // Hears of a cached image whose pack has no parity, and cannot give it.
-  using OnDamage = std::function<void(ShardId, const ArchivedImage&)>;
-
   ParityKeeper(const LogView& log, const NodeOptions& options, RootWriter& roots,
-               Counters& counters, TierManager& tiers, OnDamage on_damage);
+               Counters& counters, TierManager& tiers);
 
   Task<> Run();
 
@@ -32,9 +29,7 @@ class ParityKeeper {
   // it cannot go on with one of those, which it then tries again at once.
   Result<bool> IsCatchingUp();
 
-  // Whether the chunk may be in a pack without parity, and its archived image has yet to be
-  // checked.
-  bool AwaitsCheck(const ChunkKey& chunk) const;
+  ParityWatch& watch() { return watch_; }
 
   // Rebuilds the pack from its set, and stores it again. Fails with kDataLoss if no set can give
   // it.
@@ -55,9 +50,6 @@ class ParityKeeper {
     bool has_looked = false;
     std::int64_t lacking_count = 0;
     std::int64_t unread_count = 0;  // Those of them that are not known to be damaged.
-    // The first look finds these. Their cached images are checked before any set is made.
-    std::set<std::string> unchecked_packs;
-    ChunkKey checked_through;
     Status look_trouble;
     Status work_trouble;
     bool has_warned = false;
@@ -70,7 +62,6 @@ class ParityKeeper {
   Task<Status> Rebuild(std::string pack);
   Task<Result<ParityWork>> Plan(ShardId shard);
   Task<Status> Look(ShardId shard);
-  Task<Status> CheckNextImages(ShardId shard);
   Task<Status> StoreNextSet(ShardId shard);
   Task<Result<std::vector<ObjectId>>> Store(ShardId shard, std::vector<StoredPack> packs,
                                             std::uint32_t generation, std::string old_parity = {});
@@ -83,7 +74,7 @@ class ParityKeeper {
   RootWriter& roots_;
   GuardedArchive& archive_;
   TierManager& tiers_;
-  const OnDamage on_damage_;
+  ParityWatch watch_;
   std::int64_t& repaired_packs_;
   std::int64_t& repaired_parity_;
   std::int64_t& packs_without_parity_now_;

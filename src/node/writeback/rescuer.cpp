@@ -23,8 +23,7 @@ Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& /*runt
       repaired_images_(counters["repaired_images"]),
       tiers_(tiers),
       roots_(roots),
-      parity_(log, options, roots, counters, tiers, std::bind_front(&Rescuer::Note, this)) {
-  tiers.disk().EvictLast(std::bind_front(&ParityKeeper::AwaitsCheck, &parity_));
+      parity_(log, options, roots, counters, tiers) {
   roots.AddToEachWriteBack(std::bind_front(&Rescuer::AddCopies, this));
   tiers.disk().Protect([this](const ChunkKey& chunk) {
     return HasCase(chunk) || log_.state().damaged.contains({chunk, Version{}, LostPiece::kImage});
@@ -89,7 +88,8 @@ Task<Bytes> Rescuer::FromDisk(const ArchivedImage& image) {
   co_return Bytes();
 }
 
-// From memory, from the disk of another node of the shard, or from the rest of its pack's set.
+// From memory, from the disk of another node, or from the rest of its pack's set. The shard's
+// nodes are asked first, but any may have kept it once.
 Task<Bytes> Rescuer::FromElsewhere(ShardId shard, const ArchivedImage& image) {
   const auto array = log_.state().catalog->FindReadable(image.chunk);
   if (array == nullptr) co_return Bytes();
@@ -98,10 +98,14 @@ Task<Bytes> Rescuer::FromElsewhere(ShardId shard, const ArchivedImage& image) {
   pb::BlockName name;
   Encode(image.chunk, name.mutable_chunk());
   name.set_version(Raw(image.version));
-  const auto seats = log_.state().shard(shard).write_set;
-  for (const Seat& seat : seats) {
-    if (seat.member == log_.self() || !log_.state().InGoodStanding(seat.member)) continue;
-    const auto reply = co_await caller_.Call<CopyBlockMethod>(log_.AddressOf(seat.member), name,
+  std::vector<MemberId> members;
+  for (const auto& [member, entry] : log_.state().members) members.push_back(member);
+  std::ranges::stable_partition(members, [&](MemberId member) {
+    return std::ranges::count(log_.state().shard(shard).write_set, member, &Seat::member) > 0;
+  });
+  for (const MemberId member : members) {
+    if (member == log_.self() || !log_.state().InGoodStanding(member)) continue;
+    const auto reply = co_await caller_.Call<CopyBlockMethod>(log_.AddressOf(member), name,
                                                               Now() + options_.failure_timeout);
     if (reply.ok() && IsCopyOf(image, reply->cells)) co_return reply->cells;
   }

@@ -52,9 +52,14 @@ class Scrubber {
   // Checks the chunk's images now. Fails with kDataLoss if one is bad, and nothing else has it.
   Task<Status> RecheckChunk(ShardId shard, ChunkKey chunk);
 
-  // Whether packs that have no parity are still being read. Until then, a cached block may be the
-  // only sound copy without anybody knowing. Fails while that cannot go on.
-  Result<bool> AwaitsParity() const { return parity_.IsCatchingUp(); }
+  // Gives whether the disk cache still keeps blocks that it may soon let go, since their packs are
+  // getting parity. Fails while that cannot go on.
+  Task<Result<bool>> AwaitsParity(MonotonicTime deadline) {
+    UPWELL_CO_LET(is_catching_up, parity_.IsCatchingUp());
+    if (!is_catching_up) co_return !co_await parity_.watch().AwaitRound(deadline);
+    co_await Sleep(deadline - Now());
+    co_return true;
+  }
 
  private:
   Task<> ScrubJournal();

@@ -110,6 +110,7 @@ SetPlan PlanSets(ShardId shard, std::span<const ObjectEntry> listing,
   std::vector<StoredPacks> lacking;
   for (const ObjectId& pack : needed_packs) {
     if (!is_uncovered(pack.nonce)) continue;
+    plan.work.without_parity.push_back(pack);
     if (objects.contains(pack.nonce)) {
       lacking.push_back({objects.at(pack.nonce)});
     } else if (plan.members.contains(pack.nonce)) {

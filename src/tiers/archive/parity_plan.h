@@ -33,9 +33,10 @@ struct NewSet {
 struct ParityWork {
   bool empty() const { return sets.empty() && missing.empty(); }
 
-  std::vector<NewSet> sets;       // In the order of their reasons.
-  std::uint32_t generation = 0;   // For all of those.
-  std::vector<ObjectId> missing;  // Needed packs that some set may give back.
+  std::vector<NewSet> sets;                   // In the order of their reasons.
+  std::uint32_t generation = 0;               // For all of those.
+  std::vector<ObjectId> missing;              // Needed packs that some set may give back.
+  std::vector<ObjectId> without_parity = {};  // All needed packs that are in no whole set.
 };
 
 // Whether to free each dead pack, or only those that are worth reading the rest of their set for.

@@ -3,7 +3,6 @@
 #include "tiers/archive/pack_reader.h"
 #include "tiers/archive/pack_writer.h"
 #include "tiers/archive/parity_reader.h"
-#include "tiers/common/block.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/loss.h"
 
@@ -73,17 +72,6 @@ Task<Result<ParityHeader>> CheckParity(PageStore& pages, ShardId shard, SetName 
 Task<Status> CheckMember(PageStore& pages, ShardId shard, SetMember member, ReadPace pace) {
   return CheckRange(pages, ObjectName(shard, member.pack), 0, member.size_bytes, member.checksum,
                     std::move(pace));
-}
-
-Task<Status> CheckImage(PageStore& pages, ArchivedImage image) {
-  co_return co_await ReadTwiceIfDamaged([&]() -> Task<Status> {
-    UPWELL_CO_LET(
-        block, co_await ReadRange(pages.archive(), image.object, image.offset, image.size_bytes));
-    auto check = [block, seal = ImageSeal(image.chunk, image.version)] {
-      return VerifyBlock(block, seal);
-    };
-    co_return co_await Compute(pages.runtime(), image.size_bytes, std::move(check));
-  });
 }
 
 }  // namespace upwell

@@ -4,7 +4,6 @@
 #include <functional>
 #include <vector>
 
-#include "tiers/archive/archive_index.h"
 #include "tiers/archive/page_store.h"
 #include "tiers/archive/parity_plan.h"
 
@@ -25,7 +24,5 @@ using ReadPace = std::function<Task<>(std::int64_t bytes)>;
 // These read the whole object, and fail with `IsLoss` if it is missing or damaged.
 Task<Result<ParityHeader>> CheckParity(PageStore& pages, ShardId shard, SetName set, ReadPace pace);
 Task<Status> CheckMember(PageStore& pages, ShardId shard, SetMember member, ReadPace pace);
-// The same for one block of a pack.
-Task<Status> CheckImage(PageStore& pages, ArchivedImage image);
 
 }  // namespace upwell

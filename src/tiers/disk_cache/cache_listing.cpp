@@ -23,7 +23,8 @@ struct Sector {
   std::uint64_t checksum = 0;
   std::uint32_t format = kFormat;
   std::uint32_t row_count = 0;
-  std::array<std::byte, 48> unused{};
+  std::uint64_t rows_with_parity = 0;  // A bit for each.
+  std::array<std::byte, 40> unused{};
   std::array<Row, kRowsPerSector> rows{};
 };
 static_assert(sizeof(Sector) == kSectorBytes);
@@ -36,11 +37,12 @@ std::uint32_t InSectors(std::int64_t bytes) {
 
 Bytes EncodeListing(std::span<const ListedBlock> blocks) {
   std::vector<Sector> sectors;
-  for (const auto& [chunk, block] : blocks) {
+  for (const auto& [chunk, block, has_parity] : blocks) {
     std::int64_t start = 0;
     for (const Extent& extent : block.extents) {
       if (sectors.empty() || sectors.back().row_count == kRowsPerSector) sectors.emplace_back();
       Sector& sector = sectors.back();
+      sector.rows_with_parity |= std::uint64_t{has_parity} << sector.row_count;
       sector.rows[sector.row_count++] = {
           .chunk = chunk,
           .version = block.version,
@@ -64,9 +66,11 @@ std::vector<ListedBlock> DecodeListing(std::span<const std::byte> sectors) {
         sector.row_count > kRowsPerSector) {
       continue;
     }
-    for (const Row& row : std::span(sector.rows).first(sector.row_count)) {
+    for (std::uint32_t i = 0; i < sector.row_count; ++i) {
+      const Row& row = sector.rows[i];
       if (row.start_in_block == 0) {
         partial = {row.chunk, {.version = row.version, .size_bytes = row.block_bytes}};
+        partial.has_parity = (sector.rows_with_parity >> i & 1) != 0;
         listed_bytes = 0;
       }
       if (row.sectors == 0 || row.chunk != partial.chunk || row.version != partial.block.version ||

@@ -20,6 +20,7 @@ struct CachedBlock {
 struct ListedBlock {
   ChunkKey chunk;
   CachedBlock block;
+  bool has_parity = false;  // Its pack in the archive is known to.
 };
 
 // Whole sectors, each checksummed by itself, because the list is rewritten in place and unsynced.

@@ -32,7 +32,7 @@ constexpr std::size_t kMovesInFlight = 8;
 // A turn of a walk over all blocks takes under a millisecond.
 constexpr std::size_t kVisitsPerTurn = 8192;
 constexpr std::size_t kVisitsPerDrop = 32;
-// After passing over this many victims that await a check, a put gives up.
+// After passing over this many victims that await parity, a put gives up.
 constexpr int kMaxPassedOver = 64;
 
 constexpr Duration kReopenInterval = 1s;
@@ -84,8 +84,11 @@ struct DiskCache::State {
     for (const Extent& extent : extents) space.Free(extent);
   }
 
-  bool AwaitsCheck(const ChunkKey& chunk) const {
-    return Find(chunk)->serial <= last_adopted && awaits_check(chunk);
+  bool AwaitsParity(const ChunkKey& chunk) const {
+    return has_parity && without_parity.contains(chunk);
+  }
+  bool IsProtected(const ChunkKey& chunk) const {
+    return AwaitsParity(chunk) || is_last_copy(chunk);
   }
 
   bool HasFreeRow() const { return std::ssize(entries) < std::min(limits.block_count, most_rows); }
@@ -109,7 +112,7 @@ struct DiskCache::State {
 
   Hooks hooks;
   std::function<bool(const ChunkKey&)> is_last_copy = [](const ChunkKey&) { return false; };
-  std::function<bool(const ChunkKey&)> awaits_check = [](const ChunkKey&) { return false; };
+  std::function<bool(const ChunkKey&, Version)> has_parity;  // Null if none is required.
   CacheFiles files;
   std::int64_t capacity;
   CacheFiles::Limits limits;
@@ -123,9 +126,9 @@ struct DiskCache::State {
   ExtentAllocator space;
   absl::btree_map<ChunkKey, Entry> entries;
   absl::btree_set<ChunkKey> spares;
-  absl::btree_set<ChunkKey> withheld;  // Victims that stay, which the hooks take to be gone.
+  absl::btree_set<ChunkKey> without_parity;  // As far as it knows.
+  absl::btree_set<ChunkKey> withheld;        // Victims that stay, which the hooks take to be gone.
   std::uint64_t changes = 0;
-  std::uint64_t last_adopted = 0;  // The serial.
   Semaphore writing{kMaxWritingBytes};
   Semaphore resizing{1};
   Scope scope;
@@ -172,7 +175,7 @@ void DiskCache::State::Adopt(ListedBlock listed) {
     claimed.push_back(extent);
   }
   Publish(listed.chunk, std::move(listed.block));
-  last_adopted = changes;
+  if (!listed.has_parity) without_parity.insert(listed.chunk);
 }
 
 void DiskCache::State::Publish(const ChunkKey& chunk, CachedBlock block) {
@@ -187,6 +190,7 @@ bool DiskCache::State::Drop(ChunkKey chunk) {
   Free(found->second.block.extents);
   entries.erase(found);
   spares.erase(chunk);
+  without_parity.erase(chunk);
   ++changes;
   if (withheld.erase(chunk) == 0) hooks.dropped(chunk);
   return true;
@@ -203,7 +207,7 @@ std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes) {
       if (auto extents = space.Allocate(size_bytes, max_extents)) return extents;
     }
     const std::optional<ChunkKey> victim = spares.empty() ? hooks.victim() : *spares.begin();
-    if (victim && Find(*victim) != nullptr && (is_last_copy(*victim) || AwaitsCheck(*victim))) {
+    if (victim && Find(*victim) != nullptr && IsProtected(*victim)) {
       if (!is_last_copy(*victim) && ++passed_over > kMaxPassedOver) return std::nullopt;
       spares.erase(*victim);
       if (withheld.insert(*victim).second) hooks.dropped(*victim);
@@ -233,7 +237,8 @@ Task<bool> DiskCache::State::Put(ChunkKey chunk, Version version, Bytes block) {
   Semaphore::Permit permit = co_await writing.Acquire(size_bytes);
   // An older version is worthless, so it gives up its space before any victim does.
   if (const Entry* old = Find(chunk)) {
-    if (old->block.version >= version) co_return old->block.version == version;
+    if (old->block.version >= version || AwaitsParity(chunk))
+      co_return old->block.version == version;
     Drop(chunk);
   }
   std::optional<Extents> extents = MakeRoom(size_bytes);
@@ -248,12 +253,14 @@ Task<bool> DiskCache::State::Store(ChunkKey chunk, Version version, Bytes block,
   std::optional<CachedBlock> written =
       co_await Write(version, std::move(block), std::move(extents));
   if (!written) co_return false;
-  if (const Entry* rival = Find(chunk); rival != nullptr && rival->block.version >= version) {
+  if (const Entry* rival = Find(chunk);
+      rival != nullptr && (rival->block.version >= version || AwaitsParity(chunk))) {
     Free(written->extents);
     co_return rival->block.version == version;
   }
   Drop(chunk);
   Publish(chunk, *std::move(written));
+  if (!has_parity || !has_parity(chunk, version)) without_parity.insert(chunk);
   co_return true;
 }
 
@@ -262,10 +269,14 @@ Task<Status> DiskCache::State::Move(ChunkKey chunk) {
   if (Find(chunk) == nullptr) co_return Status();
   const Entry old = *Find(chunk);
   const Semaphore::Permit permit = co_await writing.Acquire(old.block.size_bytes);
-  const Result<Bytes> block = co_await files.Read(old.block);
-  if (!block.ok() || !Has(chunk, old.serial)) co_return Status();
-  std::optional<Extents> extents = MakeRoom(CeilToSector(SizeOf(*block)));
+  if (!Has(chunk, old.serial)) co_return Status();
+  std::optional<Extents> extents = MakeRoom(CeilToSector(old.block.size_bytes));
   if (!extents) co_return Status();
+  const Result<Bytes> block = co_await files.Read(old.block);
+  if (!block.ok() || !Has(chunk, old.serial)) {
+    Free(*extents);
+    co_return Status();
+  }
   std::optional<CachedBlock> written =
       co_await Write(old.block.version, *block, *std::move(extents));
   if (!written) co_return Status();
@@ -286,7 +297,7 @@ Task<std::vector<ChunkKey>> DiskCache::State::Vacate() {
     co_await Visit([&](ChunkKey chunk, const CachedBlock& block) {
       if (LiesWithin(block, space.limit_bytes())) return false;
       outside_bytes += block.size_bytes;
-      if (outside_bytes > kMaxMovedBytes && !is_last_copy(chunk)) return Drop(chunk);
+      if (outside_bytes > kMaxMovedBytes && !IsProtected(chunk)) return Drop(chunk);
       outside.push_back(chunk);
       return false;
     });
@@ -295,7 +306,7 @@ Task<std::vector<ChunkKey>> DiskCache::State::Vacate() {
     std::erase_if(outside, [this](const ChunkKey& chunk) {
       const Entry* entry = Find(chunk);
       return entry == nullptr || LiesWithin(entry->block, space.limit_bytes()) ||
-             (!is_last_copy(chunk) && Drop(chunk));
+             (!IsProtected(chunk) && Drop(chunk));
     });
   }
   // Waits out the writes that got their space under the old limit.
@@ -347,7 +358,7 @@ Task<> DiskCache::State::KeepFiles() {
   for (std::uint64_t saved = changes;;) {
     co_await Sleep(kSaveInterval + (std::ssize(entries) * kSaveIntervalPerBlock));
     absl::erase_if(withheld, [this](const ChunkKey& chunk) {
-      if (is_last_copy(chunk) || AwaitsCheck(chunk)) return false;
+      if (IsProtected(chunk)) return false;
       hooks.stored(chunk, Find(chunk)->block.size_bytes);
       return true;
     });
@@ -357,7 +368,7 @@ Task<> DiskCache::State::KeepFiles() {
       std::vector<ListedBlock> blocks;
       for (auto it = last ? entries.upper_bound(*last) : entries.begin();
            it != entries.end() && blocks.size() < kBlocksPerSaveStep; ++it) {
-        blocks.push_back({it->first, it->second.block});
+        blocks.push_back({it->first, it->second.block, !without_parity.contains(it->first)});
         last = it->first;
       }
       return blocks;
@@ -405,7 +416,7 @@ Task<Result<Bytes>> DiskCache::Get(ChunkKey chunk, Version version) {
     if (!state_->Has(chunk, entry.serial)) continue;
     if (!block.ok()) {
       ++state_->failures;
-      if (!state_->is_last_copy(chunk)) state_->Drop(chunk);  // The disk may yet recover.
+      if (!state_->IsProtected(chunk)) state_->Drop(chunk);  // The disk may yet recover.
     }
     co_return block;
   }
@@ -433,18 +444,36 @@ void DiskCache::Protect(std::function<bool(const ChunkKey&)> is_last_copy) {
 }
 
 bool DiskCache::IsProtected(const ChunkKey& chunk) const {
-  return state_->Find(chunk) != nullptr && state_->is_last_copy(chunk);
+  return state_->Find(chunk) != nullptr && state_->IsProtected(chunk);
 }
 
-void DiskCache::EvictLast(std::function<bool(const ChunkKey&)> awaits_check) {
-  state_->awaits_check = std::move(awaits_check);
+void DiskCache::RequireParity(std::function<bool(const ChunkKey&, Version)> has_parity) {
+  state_->has_parity = std::move(has_parity);
+}
+
+void DiskCache::NoteParity(const ChunkKey& chunk, Version version) {
+  if (VersionOf(chunk) != version) return;
+  state_->changes += state_->without_parity.erase(chunk);
+  if (state_->withheld.erase(chunk) > 0)
+    state_->hooks.stored(chunk, state_->Find(chunk)->block.size_bytes);
+}
+
+std::vector<ChunkKey> DiskCache::KeysAwaitingParity(const ChunkKey& after,
+                                                    std::size_t limit) const {
+  std::vector<ChunkKey> chunks;
+  if (!state_->has_parity) return chunks;
+  for (auto it = state_->without_parity.upper_bound(after);
+       it != state_->without_parity.end() && chunks.size() < limit; ++it) {
+    chunks.push_back(*it);
+  }
+  return chunks;
 }
 
 void DiskCache::Drop(const ChunkKey& chunk) { state_->Drop(chunk); }
 
 Task<> DiskCache::DropIf(std::function<bool(const ChunkKey&)> unwanted) {
   co_return co_await state_->Visit([&](ChunkKey chunk, const CachedBlock& /*block*/) {
-    if (!unwanted(chunk) || state_->is_last_copy(chunk)) return false;
+    if (!unwanted(chunk) || state_->IsProtected(chunk)) return false;
     return state_->Drop(chunk);
   });
 }

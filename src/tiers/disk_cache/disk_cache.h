@@ -42,8 +42,8 @@ class DiskCache {
   std::optional<Version> VersionOf(const ChunkKey& chunk, std::uint64_t since = 0) const;
   // Fails with kNotFound unless it has that version.
   Task<Result<Bytes>> Get(ChunkKey chunk, Version version);
-  // Evicts to make room. Keeps a newer version that it has. Gives whether the block is there.
-  // A `spare` block is evicted before all others, unless it has been read.
+  // Evicts to make room. Keeps a version that is newer or awaits parity. Gives whether the block is
+  // there. A `spare` block is evicted before all others, unless it has been read.
   Task<bool> Put(ChunkKey chunk, Version version, Bytes block, bool spare = false);
   void Promote(const ChunkKey& chunk);  // It is no longer spare.
   // Whether such a block would evict nothing, and leave some room for others.
@@ -52,9 +52,11 @@ class DiskCache {
   // While `is_last_copy` holds for a chunk, its block is not evicted, and `DropIf` passes it over.
   void Protect(std::function<bool(const ChunkKey&)> is_last_copy);
   bool IsProtected(const ChunkKey& chunk) const;
-  // While `awaits_check` holds for a chunk whose block is from an earlier run, `Put` evicts others
-  // or stores nothing. `SetCapacity` may still drop it, so that writers never wait for a check.
-  void EvictLast(std::function<bool(const ChunkKey&)> awaits_check);
+  // Protects every block until its pack is known to have parity: by `has_parity` when the block is
+  // stored, or else by `NoteParity`. That knowledge outlasts a restart. Call it before `Recover`.
+  void RequireParity(std::function<bool(const ChunkKey&, Version)> has_parity);
+  void NoteParity(const ChunkKey& chunk, Version version);
+  std::vector<ChunkKey> KeysAwaitingParity(const ChunkKey& after, std::size_t limit) const;
 
   void Drop(const ChunkKey& chunk);
   // Lets other tasks run as it goes.

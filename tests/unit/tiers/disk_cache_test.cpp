@@ -92,24 +92,33 @@ TEST(DiskCache, KeepsALastCopyForAsLongAsItIsOne) {
   rig.CheckAll();
 }
 
-TEST(DiskCache, EvictsNoInheritedBlockThatAwaitsItsCheckButStillShrinks) {
+TEST(DiskCache, KeepsABlockUntilItsPackIsKnownToHaveParity) {
   CacheRig rig(1, kMiB);
   const auto fill = [&](std::int64_t first) {
     for (std::int64_t step = first; step < first + 40; ++step) ASSERT_TRUE(rig.Put(step, 50'000));
   };
-  for (std::int64_t step = 0; step < 10; ++step) ASSERT_TRUE(rig.Put(step, 50'000));
-  rig.world.RunFor(5s);
-  rig.Stop();
-  rig.Restart(kMiB);
-  bool awaits = true;
-  rig.cache->EvictLast([&](const ChunkKey&) { return awaits; });
+  const auto restart = [&] {
+    rig.world.RunFor(5s);
+    rig.Stop();
+    rig.Restart(kMiB);
+    rig.cache->RequireParity([](const ChunkKey& chunk, Version) { return chunk.step >= 100; });
+  };
+  for (std::int64_t step = 0; step < 9; ++step) ASSERT_TRUE(rig.Put(step, 50'000));
+  restart();
+  ASSERT_TRUE(rig.Put(9, 50'000));
   fill(100);
-  for (std::int64_t step = 0; step < 10; ++step) EXPECT_TRUE(rig.cache->VersionOf(Chunk(1, step)));
+  restart();
+  EXPECT_EQ(rig.cache->KeysAwaitingParity({}, SIZE_MAX).size(), 10U);
+  EXPECT_FALSE(rig.Put(0, 50'000, Version{2}));
+  rig.world.Run(rig.cache->SetCapacity(kMiB / 4));
+  rig.world.Run(rig.cache->DropIf([](const ChunkKey&) { return true; }));
+  for (std::int64_t step = 0; step < 10; ++step) {
+    EXPECT_EQ(rig.cache->VersionOf(Chunk(1, step)), Version{1});
+    rig.cache->NoteParity(Chunk(1, step), Version{1});
+  }
+
   rig.world.Run(rig.cache->SetCapacity(kMiB / 4));
   EXPECT_LE(rig.disk.used_bytes(), kMiB / 4);
-
-  awaits = false;
-  rig.world.RunFor(5s);
   fill(200);
   EXPECT_GE(rig.cache->KeysAfter({}, 1).front().step, 200U);
   rig.CheckAll();
