@@ -66,17 +66,26 @@ both again, since that ended only `a`'s address. A model found this as a tester.
 
 **Cost.** The log sees no cells, so rewriting equal values ends an address. An append from C or Fortran therefore does not write a time again that was stored ahead. A part of a write costs two lookups,
 and a record copies an array's marks once if it changes them. The first opening or read of new steps waits for one commit for each 100 arrays. None of this was timed.
-A recovery is not noted, and loses the notes since its recovery point. A closed cluster could wait for a flush after each note, but a read would then wait for the archive.
 
 **Tests.** `tests/python/test_served_versions.py` has random writes, appends and restarts, and reads every address that it has ever been given.
 Older tests that read cells which were served and then overwritten now ask `/current` first. The readers of the fault campaigns keep an address until it is refused, which
 is an error unless it has moved on, and the checker compares all that each address gave.
 
-### Open: a recovery forgets what was served
+### A recovery forgot what was served
 
-The notes are records of the log, so `recover` loses those after its point, even if the cluster was closed and no write is lost. A later write to such a step
-then ends no address. A note could wait for the archive in a closed cluster, but reads would then wait too, and an open cluster would keep the gap. A recovery could end
-every address, but then no plain address would outlast a Slurm job. `test_an_address_gives_one_version_across_a_recovery` is expected to fail.
+The notes are records of the log, so `recover` lost those after its point, even if the cluster was closed and no write was lost. A later write to such a step
+then ended no address. The same went for lost writes, for names that were first used after the point, and for snapshots' names.
+
+| Option | Verdict |
+| --- | --- |
+| A note waits until a recovery point has it | Reads would wait for the archive, and a backup would still lack the note. |
+| A recovery takes every step for served | It misses cells that were served and then lost, and arrays that were created after the point. |
+| The same, but only from the point of a closed cluster | The cluster may have been reopened since, and a backup or a copy of the archive cannot tell. |
+| A recovery raises every array's `changed_at` to the first version of its era | Two restores of one backup share their era and their versions. |
+| **An address names the cluster's life** | Chosen. A listing carries the number that the recovery drew, and an address without that number is refused. It adds nothing to the log. |
+
+The price is that a recovered cluster has no plain addresses, which includes each Slurm job after an archive's first. The refusal names the address to use.
+`test_no_address_outlasts_a_restore_though_the_versions_recur` restores one backup twice under a running server.
 
 ## GDAL showed fill when it reaches no server
 

@@ -83,6 +83,8 @@ struct Listing {
   // Every call and edit that takes a name takes this too, or a path below it. It stands for that
   // very array or group, through any rename, and gives kNotFound once it has been deleted.
   std::string reference = {};
+  // Zero until the cluster is first recovered or restored. Each recovery draws a new number.
+  std::uint64_t life = 0;
 };
 
 // An array or a group that is deleted or, with `steps`, what an array drops.

@@ -82,6 +82,7 @@ void BindInfo(nb::module_& module) {
       .def_ro("reference", &Listing::reference)
       .def_ro("group_ids", &Listing::group_ids)
       .def_ro("reused_at", &Listing::reused_at)
+      .def_ro("life", &Listing::life)
       .def_rw("groups", &Listing::groups);
 
   nb::class_<SnapshotInfo>(module, "SnapshotInfo")

@@ -39,6 +39,7 @@ class Contents:
     lone: bool = False  # Whether `name` is an array, shown as a group that holds only it.
     id: int = 0  # Of the group or the lone array.
     reused_at: int = 0  # As in a listing, and for all that was fetched with it.
+    life: int = 0  # As in a listing.
 
     @property
     def ref(self) -> str:
@@ -50,13 +51,12 @@ class Contents:
         """`name` may be a reference. With `levels`, whatever lies further below is left out."""
         listing = session.list(name, levels, missing_ok=False)
         name, stored, infos, ids = listing.name, listing.groups, listing.arrays, listing.group_ids
+        reused_at, life = listing.reused_at, listing.life
         if len(infos) == 1 and infos[0].spec.name == name:
             arrays = {name.rpartition("/")[2]: infos[0]}
-            return cls(name, {}, arrays, {}, lone=True, id=infos[0].id, reused_at=listing.reused_at)
+            return cls(name, {}, arrays, {}, True, infos[0].id, reused_at, life)
         tree = {
-            path: cls(
-                path, stored.get(path, {}), {}, {}, id=ids.get(path, 0), reused_at=listing.reused_at
-            )
+            path: cls(path, stored.get(path, {}), {}, {}, False, ids.get(path, 0), reused_at, life)
             for path in (name, *stored)
         }
         for path, group in tree.items():

@@ -56,20 +56,46 @@ def test_each_caller_has_its_own_rights_until_it_is_revoked(cluster, server):
         assert server.get(key.format("public"))[0] in (401, 403)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log forgets what was served")
 def test_an_address_gives_one_version_across_a_recovery(cluster):
     key, reader = "/zarr/public/sst/c/0/0", cluster.dir / "credentials/reader"
     cluster.run("close")
     with serving(cluster.address, reader) as server:
-        first = server.get(key)
+        assert server.get(key)[0] == 200
     cluster.down()
     upwell("recover", "--dir", cluster.dir, "--discard-etcd")
     cluster.up()
     cluster.connect()["public/sst"][0] = 0
     with serving(cluster.address, reader) as server:
-        second = server.get(key)
-    is_same = second == first  # In CI, pytest would take minutes to show how they differ.
-    assert second[0] == 410 or is_same
+        status, text = server.get(key)
+        address = server.current("/zarr/public/sst")
+        assert status == 410
+        assert f"open {address} instead" in text.decode()
+        status, cells = server.get(f"{address}/c/0/0")
+        assert status == 200 and set(cells) == {0}
+
+
+def test_no_address_outlasts_a_restore_though_the_versions_recur(cluster, tmp_path):
+    keys = {"/zarr/public": "/sst/c/0/0", "/dap/public": ".dods?sst[0][0:1]"}
+    keys |= {f"/snapshots/kept{path}": key for path, key in keys.items()}
+    cluster.run("backup", tmp_path / "backup")
+    given = []
+    with serving(cluster.address, cluster.dir / "credentials/reader") as server:
+        for life in range(3):
+            if life:
+                cluster.down()
+                shutil.rmtree(cluster.dir / "archive")
+                shutil.copytree(tmp_path / "backup", cluster.dir / "archive")
+                upwell("recover", "--dir", cluster.dir, "--discard-etcd")
+                cluster.up()
+                assert server.get("/")[0] in (200, 503)  # It may have to connect again.
+            cell = bytes([0x40 + life] * 4)  # The same in either order of bytes.
+            cluster.connect()["public/sst"][0] = np.frombuffer(cell, "f4")[0]
+            cluster.connect()["public"].snapshot("kept")
+            assert [server.get(key)[0] for key in given] == [410] * len(given)
+            for path, key in keys.items():
+                given.append(server.current(path) + key)
+                status, body = server.get(given[-1])
+                assert (status, body[-8:]) == (200, cell * 2)
 
 
 def drop(cluster):

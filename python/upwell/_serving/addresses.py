@@ -1,7 +1,8 @@
 """What an address names. It alone decides what is shown, so the server remembers no client.
 
 A client reads dates and attributes once and cells later, perhaps after opening the address again
-without saying so. So an address is refused for good once its name or its cells have changed.
+without saying so. So an address is refused for good once its name or its cells have changed,
+or the cluster has been recovered and so has forgotten what it gave out.
 """
 
 import re
@@ -12,7 +13,7 @@ from upwell.errors import Dropped
 
 GDAL_SUFFIX = ".json"  # By this, GDAL knows a Kerchunk file.
 _PATTERN = re.compile(
-    r"(?:(?P<current>/current)|/at/(?P<at>[0-9]{1,19}))?"
+    r"(?:(?P<current>/current)|/at/(?P<at>[0-9]{1,19})(?:-(?P<life>[0-9a-f]{1,16}))?)?"
     r"(?:(?P<published>/published)|(?P<window>/window)(?:/(?P<first>[0-9]{1,18}))?)?"
     r"(?:/snapshots/(?P<snapshot>.+?))??/(?P<protocol>zarr|dap|gdal|index)/(?P<path>.*)"
 )
@@ -33,6 +34,7 @@ class Address:
     first: int | None = None  # Of a window, the step that is shown as step zero.
     snapshot: str | None = None
     asks_current: bool = False  # Whether it asks for the address that is good now, and no data.
+    life: int = 0  # Of the cluster. Two lives may use the same versions.
 
     @classmethod
     def parse(cls, raw_path: str) -> "Address | None":
@@ -47,6 +49,7 @@ class Address:
             int(found["first"] or 0) if found["window"] else None,
             found["snapshot"] and unquote(found["snapshot"]),
             bool(found["current"]),
+            int(found["life"] or "0", 16),
         )
 
     @property
@@ -60,5 +63,5 @@ class Address:
     def __str__(self) -> str:
         steps = "/published" * self.published if self.first is None else f"/window/{self.first}"
         snapshot = f"/snapshots/{quote(self.snapshot, safe='')}" if self.snapshot else ""
-        at = f"/at/{self.at}" * (self.at > 0)
+        at = f"/at/{self.at}-{self.life:x}" if self.life else f"/at/{self.at}" * (self.at > 0)
         return f"{at}{steps}{snapshot}/{self.protocol}/{quote(self.path)}"

@@ -111,7 +111,7 @@ def _arrays(query: Query, address: Address, found: Contents) -> Iterator[_native
 def address_now(query: Query, kind: Address, found: Contents) -> Address:
     """That kind of address for all of `found` as it is now. It is the plain one, if that holds."""
     first = None if kind.first is None else Steps.of(found, kind).first_kept
-    now = replace(kind.of_dataset(found.name), at=found.reused_at, first=first)
+    now = replace(kind.of_dataset(found.name), at=found.reused_at, first=first, life=found.life)
     if now.snapshot is not None:
         return now
     served = [_served(now, info) for info in _arrays(query, now, found)]
@@ -127,6 +127,10 @@ def _ended(query: Query, found: Contents, why: str) -> Outdated:
 
 def check_meaning(query: Query, found: Contents) -> None:
     """Raises unless `found` is the dataset that the address has always shown."""
+    if found.life != query.address.life:
+        raise _ended(
+            query, found, "the cluster has been recovered, and no address outlasts a recovery"
+        )
     if found.reused_at > query.address.at:
         raise _ended(
             query,
@@ -168,6 +172,6 @@ def index(query: Query) -> Reply:
             found = fetch_dated(query.session, path)
             window = replace(dap, published=True, first=0)
             kinds = [address_now(query, kind, found) for kind in (zarr, dap, window, gdal)]
-            kinds += [replace(query.address, path=path, at=0)] * (not found.lone)
+            kinds += [replace(query.address, path=path, at=0, life=0)] * (not found.lone)
             lines.append("  ".join(map(str, kinds)) + "\n")
     return Reply(PLAIN_TEXT, ["".join(lines).encode()])

@@ -102,7 +102,8 @@ Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) 
                         response.name().empty() ? request.name() : response.name(),
                         response.catalog().reused_at(),
                         std::move(writes),
-                        response.snapshot_id()};
+                        response.snapshot_id(),
+                        response.life()};
 }
 
 Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
@@ -153,6 +154,7 @@ Task<Result<Listing>> List(Client& client, std::string name, std::optional<Snaps
   UPWELL_CO_LET(found, co_await DescribeIn(client, std::move(request), snapshot));
   Listing listing;
   listing.reused_at = found.reused_at;
+  listing.life = found.life;
   for (const auto& [array_name, id] : found.catalog.names) {
     ArrayInfo& info = listing.arrays.emplace_back(InfoOf(*found.catalog.Find(id)));
     if (found.writes.contains(id)) info.writes = found.writes.at(id);

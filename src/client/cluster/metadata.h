@@ -26,6 +26,7 @@ struct Description {
   std::uint64_t reused_at = 0;  // As in `Listing`.
   std::map<ArrayId, WriteInfo> writes = {};
   std::uint64_t snapshot_id = 0;  // As in `DescribeResponse`.
+  std::uint64_t life = 0;         // As in `Listing`.
 };
 Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request);
 

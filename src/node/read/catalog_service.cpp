@@ -102,6 +102,7 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
                  .rights = rights};
   Answer<pb::DescribeResponse> answer;
   answer.message.set_position(Raw(log_.state().version));
+  if (log_.state().level >= Level::kRelease05) answer.message.set_life(log_.state().found.life());
   if (request.has_page()) job.page_bytes = kListingPageBytes;
   if (const pb::ListingPlace& page = request.page(); page.entries_before() > 0) {
     if (auto kept = listed_.Find(page.catalog_digest())) job.catalog = std::move(kept);
