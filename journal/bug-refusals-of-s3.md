@@ -14,6 +14,9 @@ every error of a read counted as damage, even lost rights or an expired ticket. 
 A second tester found two more. A web server's page with an `ETag`, or its page for a 416, passed for a damaged object, so an answer in HTML now counts only as a 206.
 And an attached local file that the nodes had no right to open gave `DataLoss`. It is now `Unavailable`.
 
+That rule was too narrow: a proxy's 416 in plain text, or with no body, still passed for the end of an object, which then looked cut. A 416 now counts only with proof: a `Content-Range`
+whose size lies at or before the range, or, without that header, S3's `InvalidRange`. The mock in `tests/faults` had sent a bare 416, which S3 does not, and now sends the error.
+
 A longer list of passing errors would have fixed the tester's case alone, so the list only decides what is tried again at once.
 
 `x-amz-checksum-sha256` would cost nothing, since the body's SHA-256 is signed already. But an upload in parts must then announce it and list it again at its end, and

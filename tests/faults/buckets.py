@@ -52,7 +52,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
             return 200, {"ETag": etag(body)}, b""
         first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
         if first >= len(body):
-            return 416, {}, b""
+            return 416, {}, b"<Error><Code>InvalidRange</Code></Error>"
         part = body[first : last + 1]
         return 206, {"Content-Range": f"bytes {first}-{first + len(part) - 1}/{len(body)}"}, part
 

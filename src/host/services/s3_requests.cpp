@@ -1,6 +1,7 @@
 #include "host/services/s3_requests.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <array>
@@ -32,13 +33,24 @@ pugi::xml_document Xml(const Bytes& text) {
   return document;
 }
 
+// Any proxy can answer 416, so it takes the object's size, or else S3's own error.
+bool EndsBeforeTheRange(const S3Request& request, const AwsResponse& response) {
+  absl::string_view size = response.content_range;
+  if (size.empty()) return FieldOf(response, "Code") == "InvalidRange";
+  std::uint64_t whole = 0;
+  std::uint64_t first = 0;  // A range of the last bytes misses only an empty object.
+  return absl::ConsumePrefix(&size, "bytes */") && absl::SimpleAtoi(size, &whole) &&
+         absl::SimpleAtoi("0" + request.range.substr(0, request.range.find('-')), &first) &&
+         whole <= first;
+}
+
 // Anything else would be taken for an object that is damaged or cut: a gateway's own page, which
 // comes with a 200 or a 416, or a part that ends before both the range and the object do.
 bool HasTheObject(const S3Request& request, const AwsResponse& response) {
   if (response.status != kHttpPartial && response.content_type.starts_with("text/html"))
     return false;
   if (response.status == kHttpOk) return !response.etag.empty();
-  if (response.status == kHttpRangePastEnd) return true;
+  if (response.status == kHttpRangePastEnd) return EndsBeforeTheRange(request, response);
   const std::int64_t size = std::ssize(response.body);
   const std::string& sent = response.content_range;  // "bytes FIRST-LAST/SIZE"
   if (response.status != kHttpPartial) return false;

@@ -18,8 +18,8 @@ inline constexpr long kHttpRangePastEnd = 416;
 Result<std::unique_ptr<S3Bucket>> OpenNamedBucket(HostRuntime& runtime, const std::string& name,
                                                   Duration patience = 0ns);
 
-// Gives only a success, or `kHttpRangePastEnd`. Fails with kNotFound only if S3 itself says that
-// the object is missing, with kPermissionDenied only if it is in cold storage, and
+// Gives only a success, or `kHttpRangePastEnd` with proof. Fails with kNotFound only if S3 itself
+// says that the object is missing, with kPermissionDenied only if it is in cold storage, and
 // otherwise with kNoSpace, kIoError or kUnavailable. A key that is refused gives kIoError.
 Task<Result<AwsResponse>> AskS3(HostRuntime& runtime, S3Bucket& bucket, S3Request request);
 

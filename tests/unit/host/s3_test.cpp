@@ -31,6 +31,35 @@ TEST_F(ScriptedS3, NorIsOneThatAWebServerTakesFromAFile) {
   EXPECT_EQ(loop->Run(archive->Get("a", 0, 3)).code(), Code::kUnavailable);
 }
 
+TEST_F(ScriptedS3, ARefusedRangeIsNotTheEndOfTheObject) {
+  const std::vector<Scripted> refusals = {
+      {416, "", ""},
+      {416, "Range Not Satisfiable", "Content-Type: text/plain\r\n"},
+      {416, S3Error("NobodyKnowsThis")},
+      {416, "", "Content-Range: bytes */*\r\n"},
+      {416, "", "Content-Range: bytes */-1\r\n"},
+      {416, "", "Content-Range: bytes */5\r\n"},
+      {416, S3Error("InvalidRange"), "Content-Range: bytes */5\r\n"}};
+  const auto sources = Must(OpenSources(*loop, {"s3://bucket"}));
+  for (const Scripted& refusal : refusals) {
+    SCOPED_TRACE(refusal.body + refusal.headers);
+    Scope serving;
+    serving.Spawn(Serve(std::vector(8, refusal)));
+    EXPECT_EQ(loop->Run(archive->Get("a", 4, 1)).code(), Code::kUnavailable);
+    for (const std::int64_t offset : {4, -1}) {
+      EXPECT_THAT(loop->Run(sources->Read("s3://bucket/a", offset, 1)).status().message(),
+                  HasSubstr("s3://bucket/a failed: HTTP 416"));
+    }
+  }
+}
+
+TEST_F(ScriptedS3, TheStoresErrorOrTheSizeShowsTheEndOfAnObject) {
+  scope.Spawn(Serve({{416, S3Error("InvalidRange")},
+                     {416, "", "Content-Range: bytes */4\r\n"},
+                     {416, "no overlap", "Content-Range: bytes */0\r\n"}}));
+  for (int i = 0; i < 3; ++i) EXPECT_TRUE(Must(loop->Run(archive->Get("a", 4, 1))).empty());
+}
+
 TEST_F(ScriptedS3, AnObjectThatARuleWillDeleteIsNotStored) {
   const std::string expires = "ETag: \"e\"\r\nx-amz-expiration: rule-id=\"month\"\r\n";
   scope.Spawn(Serve({{200, "", expires},
