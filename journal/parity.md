@@ -70,7 +70,7 @@ Three gaps are left. A growing journal may take such a block's room, as in 0.4.0
 | --- | --- | --- |
 | Deleting one of two arrays that were written together freed 0 of 24 MiB in a full archive. | Dead packs stay until a smaller set is stored, and the reserve refused that. | The new parity takes the old one's room, once its packs have been read and found sound. The plan then covers the recovery point's packs too, and frees any dead pack. Letting it use the reserve was rejected: a pack may be 64 MiB, and the reserve is a few. |
 | `evict` went on while packs lacked parity. | Any failure emptied the list of work, which passed for having caught up. | It goes by the packs that are unread. |
-| Without an older moment's stamp, the next backup deleted that moment. | A point without a stamp [may lack its objects](backup-moments.md). | Stamps are stored twice. Taking any whole point for a moment would lose its time, and `--at` would pass over it. |
+| Without an older moment's stamp, the next backup deleted that moment. | A point without a stamp [may lack its objects](backup-moments.md). | A whole point is a moment. Stamps are stored twice, since only they have its time. |
 | Without its label, a backup was refused for good. | Nothing else was asked. | A stamp shows that it is a backup, and its point whose. |
 | Reads of a pack for which S3 always answers 500 failed for good. | That looks like an outage. | Such an object is probed like one that hangs, and then rebuilt. It is never called lost, since throttling looks the same. Backups and restores try parity after any failure. |
 

@@ -59,7 +59,7 @@ Task<Status> BackUpWith(HostRuntime& runtime, Client& client, const Arguments& a
 Status ListBackup(const Arguments& arguments) {
   UPWELL_LET(runtime, HostRuntime::Create());
   UPWELL_LET(backup, Blame("DEST", OpenArchive(*runtime, arguments.at("dest"))));
-  UPWELL_LET(moments, Blame("DEST", runtime->Run(ListMoments(*backup))));
+  UPWELL_LET(moments, Blame("DEST", runtime->Run(ListMoments(*runtime, *backup))));
   UPWELL_LET(chosen, Blame("DEST", runtime->Run(OpenMoment(*runtime, arguments, "dest"))));
   UPWELL_LET(point, Blame("DEST", runtime->Run(ReadBackup(*chosen.archive))));
   Table table = {{"NAME", "TYPE", "SHAPE", "LATEST", "ATTACHED"}};

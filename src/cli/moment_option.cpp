@@ -53,11 +53,23 @@ Result<BackupMoment> ChooseMoment(const std::vector<BackupMoment>& moments, cons
                  "{:?} is not a moment; give a version, or a time in UTC such as 2027-01-05T06:00",
                  at);
   }
+  const BackupMoment* undated = nullptr;  // Unless an older one is too late, it may be the one.
   for (const BackupMoment& moment : moments) {
-    if (is_version ? Raw(moment.version) == version
-                   : moment.made_unix_s != 0 && moment.made_unix_s <= by_unix_s) {
+    if (is_version) {
+      if (Raw(moment.version) == version) return moment;
+    } else if (moment.made_unix_s == 0) {
+      undated = &moment;
+    } else if (moment.made_unix_s > by_unix_s) {
+      undated = nullptr;
+    } else if (undated == nullptr) {
       return moment;
     }
+  }
+  if (undated != nullptr) {
+    return Error(Code::kNotFound,
+                 "it does not know whether its moment {} was made by {}; give a version from "
+                 "`upwell backup --list`",
+                 Raw(undated->version), at);
   }
   return Error(Code::kNotFound, "it keeps no moment {} {}; `upwell backup --list` shows them",
                is_version ? "of version" : "made by", at);
@@ -68,7 +80,7 @@ Result<BackupMoment> ChooseMoment(const std::vector<BackupMoment>& moments, cons
 Task<Result<OpenedMoment>> OpenMoment(HostRuntime& runtime, const Arguments& arguments,
                                       std::string key) {
   UPWELL_CO_LET(archive, OpenArchive(runtime, arguments.at(key)));
-  UPWELL_CO_LET(moments, co_await ListMoments(*archive));
+  UPWELL_CO_LET(moments, co_await ListMoments(runtime, *archive));
   UPWELL_CO_LET(moment, arguments.contains("at") ? ChooseMoment(moments, arguments.at("at"))
                                                  : Result<BackupMoment>(moments.front()));
   co_return OpenedMoment{moment, AsOf(std::move(archive), moment.taken_at)};

@@ -108,12 +108,12 @@ ShardRoot RootIn(const LogState& point, std::size_t shard) {
 
 // Nothing is deleted that a later point could need, so a backup that pauses here cannot harm one
 // that breaks its lock.
-Task<Status> Prune(Archive& destination, const LogState& newest,
-                   const std::vector<BackupMoment>& kept, ShardCopier& copier) {
+Task<Status> Prune(Archive& destination, const LogState& newest, const std::vector<Version>& kept,
+                   ShardCopier& copier) {
   std::vector<std::vector<ShardRoot>> roots(newest.shards.size());
   std::vector<LogState> points{newest};
-  for (const BackupMoment& moment : kept) {
-    Result<LogState> state = co_await ReadRecoveryPoint(destination, moment.taken_at);
+  for (const Version taken_at : kept) {
+    Result<LogState> state = co_await ReadRecoveryPoint(destination, taken_at);
     // Someone may yet mend it, so all stays until it has expired.
     if (!state.ok()) co_return state.code() == Code::kDataLoss ? Status() : state.status();
     points.push_back(*std::move(state));
@@ -126,12 +126,12 @@ Task<Status> Prune(Archive& destination, const LogState& newest,
 }
 
 // The new point goes in last, and only then may a moment expire. Gives how many are left.
-Task<Result<std::size_t>> Publish(Archive& destination, const Point& point,
+Task<Result<std::size_t>> Publish(Runtime& runtime, Archive& destination, const Point& point,
                                   std::int64_t made_unix_s, ShardCopier& copier, BackupLock& lock,
                                   const BackupOptions& options) {
   UPWELL_CO_TRY(co_await CheckDestination(destination, point.state.found));
   // The last backup may have ended before its stamp, or been made by a release that had none.
-  const auto earlier = co_await ListMoments(destination);
+  const auto earlier = co_await ListMoments(runtime, destination);
   if (earlier.code() != Code::kNotFound && earlier.code() != Code::kDataLoss)
     UPWELL_CO_TRY(earlier);
   if (earlier.ok() && earlier->front().taken_at < point.taken_at)
@@ -143,9 +143,9 @@ Task<Result<std::size_t>> Publish(Archive& destination, const Point& point,
     const BackupMoment moment{point.taken_at, point.state.version, made_unix_s};
     UPWELL_CO_TRY(co_await StampMoment(destination, moment));
   }
-  UPWELL_CO_LET(kept, co_await ExpireMoments(destination, point.taken_at, options.keep));
-  UPWELL_CO_TRY(co_await Prune(destination, point.state, kept, copier));
-  co_return kept.size() + 1;
+  UPWELL_CO_LET(kept, co_await ExpireMoments(runtime, destination, point.taken_at, options.keep));
+  UPWELL_CO_TRY(co_await Prune(destination, point.state, kept.taken_at, copier));
+  co_return static_cast<std::size_t>(kept.moment_count) + 1;
 }
 
 Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier,
@@ -223,8 +223,8 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& 
       if (options.if_damaged != IfDamaged::kGoOn) co_return whole;
       backup->damage.emplace_back("Some writes were only on nodes that were down");
     }
-    UPWELL_CO_LET(moment_count,
-                  co_await Publish(*pinned.archive, *point, made_unix_s, copier, lock, options));
+    UPWELL_CO_LET(moment_count, co_await Publish(runtime, *pinned.archive, *point, made_unix_s,
+                                                 copier, lock, options));
     backup->moment_count = moment_count;
     co_return backup;
   }

@@ -8,7 +8,9 @@
 
 #include "base/status.h"
 #include "node/archive/archive_names.h"
+#include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
+#include "recovery/recovery.h"
 
 namespace upwell {
 namespace {
@@ -52,9 +54,24 @@ Task<Result<StampedPoints>> ListStampedPoints(Archive& backup) {
   }
   for (const BackupMoment& stamp : stamps) {
     const auto point = points.find(stamp.taken_at);
-    if (point != points.end() && !point->second) point->second = stamp;
+    if (point != points.end() && (!point->second || point->second->made_unix_s == 0))
+      point->second = stamp;
   }
   co_return points;
+}
+
+// The moment of an older point without a stamp, if it is whole. Its time went with the stamp.
+Task<Result<std::optional<BackupMoment>>> FindUnstamped(Runtime& runtime, Archive& backup,
+                                                        Version taken_at) {
+  const std::optional<BackupMoment> none;
+  const Result<LogState> point = co_await ReadRecoveryPoint(backup, taken_at);
+  if (point.code() == Code::kDataLoss) co_return none;
+  UPWELL_CO_TRY(point);
+  UPWELL_CO_LET(markers, co_await ReadMarkers(backup, point->found.cluster_id()));
+  if (!markers.pulses.empty()) co_return none;  // A cluster's own archive keeps no earlier moment.
+  std::vector<std::string> missing;
+  UPWELL_CO_TRY(co_await NoteMissing(runtime, backup, *point, missing));
+  co_return missing.empty() ? std::optional(BackupMoment{taken_at, point->version}) : none;
 }
 
 class EarlierArchive final : public Archive {
@@ -84,7 +101,7 @@ class EarlierArchive final : public Archive {
 
 }  // namespace
 
-Task<Result<std::vector<BackupMoment>>> ListMoments(Archive& backup) {
+Task<Result<std::vector<BackupMoment>>> ListMoments(Runtime& runtime, Archive& backup) {
   UPWELL_CO_LET(points, co_await ListStampedPoints(backup));
   if (points.empty()) {
     co_return Error(Code::kNotFound,
@@ -96,7 +113,11 @@ Task<Result<std::vector<BackupMoment>>> ListMoments(Archive& backup) {
     newest = BackupMoment{taken_at, state.version};
   }
   std::vector<BackupMoment> moments;
-  for (const auto& [taken_at, moment] : points) {
+  for (auto& [taken_at, moment] : points) {
+    if (!moment) {
+      UPWELL_CO_LET(found, co_await FindUnstamped(runtime, backup, taken_at));
+      moment = found;
+    }
     if (moment) moments.push_back(*moment);
   }
   co_return moments;
@@ -108,22 +129,28 @@ Task<Status> StampMoment(Archive& backup, BackupMoment moment) {
   co_return co_await PutCopies(backup, StampCopies(moment), {});
 }
 
-Task<Result<std::vector<BackupMoment>>> ExpireMoments(Archive& backup, Version newest, int keep) {
+Task<Result<KeptPoints>> ExpireMoments(Runtime& runtime, Archive& backup, Version newest,
+                                       int keep) {
   UPWELL_CO_LET(points, co_await ListStampedPoints(backup));
-  std::vector<BackupMoment> kept;
+  KeptPoints kept;
   for (const auto& [taken_at, moment] : points) {
     if (taken_at >= newest) continue;
-    if (moment && std::ssize(kept) + 1 < keep) {
-      kept.push_back(*moment);
-    } else {
+    if (kept.moment_count + 1 >= keep) {
       for (const std::string& copy : RecoveryPointCopies(taken_at))
         UPWELL_CO_TRY(co_await backup.Remove(copy));
+      continue;
     }
+    kept.taken_at.push_back(taken_at);
+    if (!moment) {
+      UPWELL_CO_LET(found, co_await FindUnstamped(runtime, backup, taken_at));
+      if (!found) continue;
+      UPWELL_CO_TRY(co_await StampMoment(backup, *found));
+    }
+    ++kept.moment_count;
   }
   UPWELL_CO_LET(stamps, co_await ListStamps(backup));
   for (const BackupMoment& stamp : stamps) {
-    if (stamp.taken_at < newest &&
-        std::ranges::count(kept, stamp.taken_at, &BackupMoment::taken_at) == 0) {
+    if (stamp.taken_at < newest && std::ranges::count(kept.taken_at, stamp.taken_at) == 0) {
       for (const std::string& copy : StampCopies(stamp))
         UPWELL_CO_TRY(co_await backup.Remove(copy));
     } else if (std::ranges::count(stamps, stamp.taken_at, &BackupMoment::taken_at) == 1) {

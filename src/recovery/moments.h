@@ -7,6 +7,7 @@
 
 #include "log/state.h"
 #include "runtime/archive.h"
+#include "runtime/runtime.h"
 
 namespace upwell {
 
@@ -19,17 +20,23 @@ struct BackupMoment {
   std::int64_t made_unix_s = 0;  // It has no later write. Zero if that is not known.
 };
 
-// Newest first. The newest point is always one. An older point counts only if it has a stamp, since
-// a backup that lost its lock may store its point after the objects were deleted. Fails with
-// kNotFound if there is no point, and with kDataLoss if the newest is damaged and has no stamp.
-Task<Result<std::vector<BackupMoment>>> ListMoments(Archive& backup);
+// Newest first. The newest point is always one. An older point without a stamp counts only if its
+// objects are there, since a backup that lost its lock may store its point after they were deleted.
+// Fails with kNotFound if there is no point, and with kDataLoss if the newest is damaged and has no
+// stamp.
+Task<Result<std::vector<BackupMoment>>> ListMoments(Runtime& runtime, Archive& backup);
 
 // Call only while holding the backup's lock, and once the point is stored.
 Task<Status> StampMoment(Archive& backup, BackupMoment moment);
 
-// Removes the points before `newest` but for the last `keep - 1` moments, and gives those. A
-// stamp that stays, and has lost one of its two copies, is stored again.
-Task<Result<std::vector<BackupMoment>>> ExpireMoments(Archive& backup, Version newest, int keep);
+struct KeptPoints {
+  std::vector<Version> taken_at;
+  int moment_count = 0;  // The others lack both a stamp and an object, which someone may put back.
+};
+
+// Of the points before `newest`, removes those older than the last `keep - 1` moments, and gives
+// the rest. Stores again the stamps that their moments have lost.
+Task<Result<KeptPoints>> ExpireMoments(Runtime& runtime, Archive& backup, Version newest, int keep);
 
 // The backup as it was when that moment was its newest. It is only for reading.
 std::unique_ptr<Archive> AsOf(std::shared_ptr<Archive> backup, Version taken_at);

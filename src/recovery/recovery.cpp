@@ -139,8 +139,7 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
   for (const std::string& name : found.damaged) {
     recovery.damage.push_back(fmt::format("The newer recovery point {} is damaged", name));
   }
-  UPWELL_CO_TRY(co_await NoteMissingObjects(runtime, archive, point, recovery.damage));
-  UPWELL_CO_TRY(co_await NoteMissingManifests(runtime, archive, *point.catalog, recovery.damage));
+  UPWELL_CO_TRY(co_await NoteMissing(runtime, archive, point, recovery.damage));
   recovery.attached = ListAttached(*point.catalog);
   UPWELL_CO_TRY(JudgeDamage(recovery.damage, if_damaged));
 
@@ -160,6 +159,12 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
 
 // Versions, batches and array ids jump past all that the lost log can have given out. So nothing
 // that a disk, a client or a stray node remembers can pass for something new.
+Task<Status> NoteMissing(Runtime& runtime, Archive& archive, const LogState& point,
+                         std::vector<std::string>& damage) {
+  UPWELL_CO_TRY(co_await NoteMissingObjects(runtime, archive, point, damage));
+  co_return co_await NoteMissingManifests(runtime, archive, *point.catalog, damage);
+}
+
 LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, RecoveredNodes nodes) {
   const Version start = FirstVersionOfEra(era);
   state.found.set_era(era);

@@ -28,6 +28,10 @@ enum class IfDamaged : std::uint8_t { kFail, kGoOn };
 // Fails with kDataLoss, and names the damage, if there is any and it is not to go on.
 Status JudgeDamage(std::span<const std::string> damage, IfDamaged if_damaged);
 
+// Adds a line for each object that `point` needs, and that `archive` can neither give nor rebuild.
+Task<Status> NoteMissing(Runtime& runtime, Archive& archive, const LogState& point,
+                         std::vector<std::string>& damage);
+
 // With `kNew`, the cluster forgets the nodes that it had, instead of waiting for them.
 enum class RecoveredNodes : std::uint8_t { kSame, kNew };
 

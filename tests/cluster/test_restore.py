@@ -146,6 +146,32 @@ def test_a_backup_keeps_its_last_moments(cluster, tmp_path):
     assert "keeps no moment" in refusal("restore", backup, "run", "--as", "x", "--at", first)
 
 
+def test_a_moment_without_its_stamp_stays_and_no_time_passes_over_it(cluster, tmp_path):
+    db, backup = cluster.connect(), tmp_path / "backup"
+    array = db.create_array("a", (3,), "int8")
+    versions = []
+    for day in (1, 2, 3):  # Of January 1970, as their stamps will say.
+        array[:] = day
+        cluster.run("backup", backup)
+        (copy,) = backup.glob(f"backup/upwell-moment-*-{'[0-9]' * 10}.copy")
+        *name, version, _ = copy.name.split("-")
+        versions.append(version)
+        copy.unlink()
+        copy.with_suffix("").rename(
+            copy.with_name("-".join([*name, version, str(day * 86400 - 1)]))
+        )
+    next(backup.glob(f"backup/upwell-moment-*-{versions[1]}-*.copy")).unlink()
+    next(backup.glob(f"backup/upwell-moment-*-{versions[1]}-*")).unlink()
+    array[:] = 4
+    assert "keeps 4 moment" in cluster.run("backup", backup).stdout
+
+    for day, at in enumerate([versions[0], versions[1], "1970-01-03"], start=1):
+        cluster.run("restore", backup, "a", "--at", at, "--as", f"day{day}")
+        assert list(db[f"day{day}"][:]) == [day] * 3
+    refused = cluster.run("restore", backup, "a", "--at", "1970-01-02", "--as", "x", check=False)
+    assert f"whether its moment {versions[1]} was made" in refused.stderr
+
+
 @pytest.mark.parametrize("sign", ["cluster.json", "archive/cluster/*-*", "etcd-3"])
 def test_a_killed_start_from_a_backup_can_be_finished_and_is_never_empty(cluster, tmp_path, sign):
     cells, drill = fill(cluster.connect()), tmp_path / "drill"

@@ -29,11 +29,13 @@ class Backups : public testing::Test {
     SimLogStore log(world);
     return world.Run(RecoverLog(world.runtime(), log, copy));
   }
+  std::vector<BackupMoment> Moments() {
+    return *world.Run(ListMoments(world.runtime(), destination));
+  }
   // Checks every block of each moment, and gives their versions, oldest first.
   std::vector<Version> SoundMoments() {
     std::vector<Version> versions;
-    const auto moments = world.Run(ListMoments(destination));
-    for (const BackupMoment& moment : *moments) {
+    for (const BackupMoment& moment : Moments()) {
       SimArchive copy(world);
       const auto then = AsOf({std::shared_ptr<void>(), &destination}, moment.taken_at);
       const Result<Backup> copied = world.Run(CopyBackup(world.runtime(), *then, copy));
@@ -155,7 +157,7 @@ TEST_F(Backups, KeepTheLastMomentsWholeAndFreeTheRest) {
     EXPECT_EQ(Run({.keep = 3, .read_unix_s = [day] { return day + 100; }})->moment_count,
               made.size());
     EXPECT_EQ(SoundMoments(), made);
-    EXPECT_EQ(world.Run(ListMoments(destination))->front().made_unix_s, day);
+    EXPECT_EQ(Moments().front().made_unix_s, day);
   }
   Rewrite();
   ASSERT_TRUE(Run({.keep = 1}).ok());
@@ -168,7 +170,7 @@ TEST_F(Backups, LoseNoMomentWithAnyOneEmptyObject) {
   std::vector<Version> made;
   for (int day = 0; day < 2; ++day, Rewrite()) made.push_back(Run({.read_unix_s = clock})->version);
   const auto sound = destination.objects;
-  const std::int64_t first_unix_s = world.Run(ListMoments(destination))->back().made_unix_s;
+  const std::int64_t first_unix_s = Moments().back().made_unix_s;
   for (const auto& [name, bytes] : sound) {
     if (!bytes.empty()) continue;
     SCOPED_TRACE(name);
@@ -177,7 +179,56 @@ TEST_F(Backups, LoseNoMomentWithAnyOneEmptyObject) {
     EXPECT_EQ(SoundMoments(), made);
     ASSERT_EQ(Run({.read_unix_s = clock}).status().message(), "");
     EXPECT_THAT(destination.objects, testing::IsSupersetOf(sound));
-    EXPECT_EQ(world.Run(ListMoments(destination))->back().made_unix_s, first_unix_s);
+    EXPECT_EQ(Moments().back().made_unix_s, first_unix_s);
+  }
+}
+
+// As 0.4.0 left them, with one copy of each stamp.
+TEST_F(Backups, FindAndKeepAMomentThatHasLostItsOnlyStamp) {
+  destination.is_backup = true;
+  const BackupOptions options{.keep = 4, .read_unix_s = [&] { return world.now() / 1s + 1; }};
+  std::vector<Version> made;
+  for (int day = 0; day < 3; ++day, Rewrite()) made.push_back(Run(options)->version);
+  std::erase_if(destination.objects, [](const auto& object) {
+    return object.first.starts_with(kStampPrefix) && object.first.ends_with(".copy");
+  });
+  const auto sound = destination.objects;
+  const std::vector<BackupMoment> stamped = Moments();
+  for (const auto& [name, bytes] : sound) {
+    if (!name.starts_with(kStampPrefix)) continue;
+    SCOPED_TRACE(name);
+    destination.objects = sound;
+    destination.objects.erase(name);
+    EXPECT_EQ(SoundMoments(), made);
+    std::vector<Version> all = made;
+    all.push_back(Run(options)->version);
+    ASSERT_EQ(SoundMoments(), all);
+
+    destination.objects[name];  // With it, the moment gets its time back.
+    for (std::size_t i = 0; i < stamped.size(); ++i)
+      EXPECT_EQ(Moments()[i + 1].made_unix_s, stamped[i].made_unix_s);
+    EXPECT_EQ(Run({.keep = 1})->moment_count, 1U);
+    EXPECT_THAT(SoundMoments(), testing::ElementsAre(all.back()));
+  }
+}
+
+// A backup that has lost its lock may still store its point.
+TEST_F(Backups, APointWhoseObjectsAreGoneIsNoMoment) {
+  destination.is_backup = true;
+  ASSERT_TRUE(Run().ok());
+  auto late = destination.objects;
+  std::erase_if(late, [](const auto& object) { return !object.first.starts_with("recovery/"); });
+  Rewrite();
+  std::vector<Version> made{Run({.keep = 1})->version};
+  destination.objects.insert(late.begin(), late.end());
+  EXPECT_EQ(SoundMoments(), made);
+  for (const bool stays : {true, false}) {
+    Rewrite();
+    const Backup next = *Run({.keep = 3});
+    made.push_back(next.version);
+    EXPECT_EQ(next.moment_count, made.size());
+    EXPECT_EQ(SoundMoments(), made);
+    EXPECT_EQ(destination.objects.contains(late.begin()->first), stays);
   }
 }
 
@@ -284,7 +335,7 @@ TEST_F(Backups, AMomentIsNotDatedBeforeAWriteThatItHas) {
   const std::int64_t began = clock();
   ASSERT_TRUE(Run({.read_unix_s = clock}).ok());
   // It may choose a newer point for as long as it waits for the destination.
-  EXPECT_GT(world.Run(ListMoments(destination))->front().made_unix_s, began);
+  EXPECT_GT(Moments().front().made_unix_s, began);
 }
 
 TEST_F(Backups, OneOfAnEarlierStateIsRefusedAndHarmsNoMoment) {
