@@ -49,6 +49,21 @@ is read back from it. That costs a node's first append two more calls.
 If it skips many, it votes but answers no write. `up` failed after 90 s, and no restart replaced it. A time limit would blame a member that is only slow. So a key is put through
 another member, and this one is blamed only if it has applied that entry and its revision has not moved.
 
+## A test that failed once
+
+`test_nodes_start_beside_a_damaged_member_on_any_machine` once found nothing set aside. It then passed 120 times. The first guess was that a trim had removed the damaged
+batch, but the logs showed that the round had taken 3 s, and a trim waits 60.
+
+The test killed the member as soon as the marker showed in its database's file. etcd writes pages, syncs, and only then points to them. Killed in between, the member
+drops those pages with the flip, and takes the batch from Raft's log again. With each sync delayed by 150 ms, 4 of 8 runs failed in that way, and in each the member served the sound marker. So the test
+had made no damage. These tests now have the member commit its database first, and assert what they did before. One also stops the nodes first, since a last trim could replace the damaged snapshot.
+
+Reading the comparison found two faults of the product, which a busy machine brings out. The first could give the same symptom, and the failed run's databases were gone, so it cannot be ruled out.
+
+- If the hash at the other member's revision failed, the newest hash was taken. A write in between then passed for a difference. That set a sound member aside, or hid a damaged one
+  because the sound two seemed to differ. Such a pair of hashes is now taken again.
+- `up` gave its comparison up at the first write that took over 0.3 s. It now tries again for as long as all members answer.
+
 ## What remains
 
 **Cost.** A node must reach two members to start, to read the log from etcd, and after a call has failed. It reads those bytes twice. A member's restart reads the log from two peers.

@@ -22,13 +22,17 @@ Result<bool> HaveSameKeys(const EtcdEnsemble& ensemble, int one, int other) {
   at_revision.push_back(fmt::format("--rev={}", JsonNumber(first, "revision")));
   Result<std::string> second = ensemble.Control({other}, at_revision);
   // A revision that has been compacted cannot be named, even if it is the newest.
-  if (!second.ok()) second = ensemble.Control({other}, hash);
+  const bool named = second.ok();
+  if (!named) second = ensemble.Control({other}, hash);
   UPWELL_TRY(second);
   if (JsonNumber(first, "hash") == JsonNumber(*second, "hash")) return true;
   UPWELL_TRY(ensemble.Write({one}));
   UPWELL_LET(later, ensemble.Control({one}, hash));
   if (JsonNumber(later, "compact_revision") != JsonNumber(first, "compact_revision"))
     return Status(Code::kUnavailable, "a compaction came between the hashes");
+  if (const std::uint64_t theirs = JsonNumber(*second, "revision");
+      !named && JsonNumber(first, "revision") < theirs && theirs <= JsonNumber(later, "revision"))
+    return Status(Code::kUnavailable, "a write came between the hashes");
   return false;
 }
 
@@ -75,19 +79,28 @@ Result<bool> IsOutvoted(const EtcdEnsemble& ensemble, int member, const std::vec
   return false;
 }
 
-std::optional<int> FindOutvoted(const EtcdEnsemble& ensemble, const std::vector<int>& members) {
-  const auto all = ensemble.Control(members, {"endpoint", "hashkv", "-w=json", kTimeToGlance});
-  if (!all.ok()) return {};
-  const std::vector<std::uint64_t> hashes = JsonNumbers(*all, "hash");
-  if (std::ranges::adjacent_find(hashes, std::not_equal_to()) == hashes.end()) return {};
-  for (const int member : members) {
-    std::vector<int> others = members;
-    std::erase(others, member);
-    if (const Result<bool> outvoted = IsOutvoted(ensemble, member, others);
-        outvoted.ok() && *outvoted)
-      return member;
-  }
-  return {};
+std::optional<int> FindOutvoted(EtcdEnsemble& ensemble, const std::vector<int>& members) {
+  std::optional<int> found;
+  const auto look = [&]() -> Status {
+    const auto all = ensemble.Control(members, {"endpoint", "hashkv", "-w=json", kTimeToGlance});
+    if (!all.ok()) return {};
+    const std::vector<std::uint64_t> hashes = JsonNumbers(*all, "hash");
+    if (std::ranges::adjacent_find(hashes, std::not_equal_to()) == hashes.end()) return {};
+    Status unheard;
+    for (const int member : members) {
+      std::vector<int> others = members;
+      std::erase(others, member);
+      const Result<bool> outvoted = IsOutvoted(ensemble, member, others);
+      if (outvoted.ok() ? *outvoted : SkipsEntries(ensemble, member, others)) {
+        found = member;
+        return {};
+      }
+      if (!outvoted.ok()) unheard = outvoted.status();
+    }
+    return unheard;
+  };
+  std::ignore = ensemble.Retry([] { return Status(); }, look);
+  return found;
 }
 
 // A member that is only slow must not be blamed. But one that has applied a put has a new revision.

@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import socket
+import subprocess
 
 import pytest
 from harness import upwell, wait_until
@@ -50,10 +51,44 @@ def flip_running(cluster, name, pattern):
     cluster.signal(name, signal.SIGCONT)
 
 
-def mark(client, directories):
+def address_of(cluster, name):
+    plan = json.loads((cluster.dir / "cluster.json").read_text())
+    return f"127.0.0.1:{plan['etcd'][ETCD.index(name)]['client_port']}"
+
+
+def settle_at(address, etc):
+    """Has the member commit to its database all that etcd has acknowledged.
+
+    Finding bytes in that file is not enough. Their page counts only once a sync has ended, and a
+    member that is killed before that takes them from Raft's log again, where they are sound.
+    """
+    secrets = etc / "credentials/etcd"
+    command = ["etcdctl", f"--endpoints=https://{address}", f"--cacert={secrets}/ca.pem"]
+    command += [f"--cert={secrets}/cert.pem", f"--key={secrets}/key.pem"]
+    wait_until(lambda: subprocess.run([*command, "del", "nothing"]).returncode == 0)
+    subprocess.run([*command, "snapshot", "save", etc / "settled.db"], check=True)
+
+
+def settle(cluster, name):
+    settle_at(address_of(cluster, name), cluster.dir)
+
+
+def settle_machine(site, machine):  # noqa: F811
+    settle_at(f"{site.host(machine)}:{site.port + 2 * machine - 1}", site.root / "etc")
+
+
+def flip_running_batch(cluster, name):
+    """A commit that is under way may store a sound copy of the page after the flip."""
+    settle(cluster, name)
+    while True:
+        flip_running(cluster, name, IN_A_BATCH)
+        settle(cluster, name)
+        if IN_A_BATCH not in database(cluster.dir / name).read_bytes():
+            return
+
+
+def mark(client):
     client.create_array("marked", (1,), "int8", attrs={"units": "marker-kelvin"})
-    for directory in directories:
-        wait_until(lambda: IN_A_BATCH in database(directory).read_bytes())  # noqa: B023
 
 
 def assert_marked(client):
@@ -71,7 +106,8 @@ def await_flush(cluster):
 @pytest.mark.parametrize("damaged", ETCD)
 def test_up_replaces_the_member_that_is_outvoted(cluster, damaged):
     write(cluster, "a")
-    mark(cluster.connect(), [cluster.dir / damaged])
+    mark(cluster.connect())
+    settle(cluster, damaged)
     cluster.down()
     flip(cluster.dir / damaged, IN_A_BATCH)
     cluster.up()
@@ -84,6 +120,7 @@ def test_up_replaces_the_member_that_is_outvoted(cluster, damaged):
 
 def test_up_replaces_a_member_that_skips_entries(cluster):
     write(cluster, "a")
+    settle(cluster, "etcd-1")
     cluster.kill(*cluster.processes())
     flip(cluster.dir / "etcd-1", IN_THE_APPLIED_INDEX)
     cluster.up()
@@ -94,6 +131,7 @@ def test_up_replaces_a_member_that_skips_entries(cluster):
 
 
 def test_a_restart_replaces_a_member_that_skips_entries(site):  # noqa: F811
+    settle_machine(site, 2)
     site.stop("etcd", 2)
     flip(site.root / "etcd-2", IN_THE_APPLIED_INDEX)
     site.start("etcd", 2)
@@ -104,7 +142,7 @@ def test_a_restart_replaces_a_member_that_skips_entries(site):  # noqa: F811
 
 def test_up_mends_a_damaged_snapshot(make_cluster):
     cluster = make_cluster(write_window="5s", checkpoint_interval="1s")
-    mark(cluster.connect(), [cluster.dir / "etcd-1"])
+    mark(cluster.connect())
 
     def is_in_a_snapshot():
         cluster.connect().create_group(f"group-{os.urandom(4).hex()}")
@@ -112,7 +150,9 @@ def test_up_mends_a_damaged_snapshot(make_cluster):
 
     wait_until(is_in_a_snapshot, 150)
     write(cluster, "a")
-    cluster.etcdctl("endpoint", "hashkv")  # It stores what it has buffered.
+    cluster.run("flush")
+    cluster.kill("node-1", "node-2", "node-3")  # Or one more trim would replace the snapshot.
+    settle(cluster, "etcd-1")
     cluster.down()
     flip(cluster.dir / "etcd-1", IN_A_BATCH)
     cluster.up()
@@ -127,10 +167,10 @@ def replaced_since(before, cluster):
 
 
 def test_a_restart_beside_a_damaged_member_blames_only_that_one(cluster):
-    mark(cluster.connect(), [cluster.dir / "etcd-2"])
+    mark(cluster.connect())
     before = etcd_identities(cluster)
     cluster.kill("etcd-1")
-    flip_running(cluster, "etcd-2", IN_A_BATCH)
+    flip_running_batch(cluster, "etcd-2")
     cluster.up()
     assert replaced_since(before, cluster) == ["etcd-2"]
     cluster.down()
@@ -144,7 +184,7 @@ def test_a_damaged_leader_does_not_send_its_database_to_a_new_member(
     give_etcd_a_flag("--snapshot-count=100", tmp_path, monkeypatch)
     cluster = make_cluster(write_window="1h")  # The log is not trimmed.
     client = cluster.connect()
-    mark(client, [cluster.dir / "etcd-1"])
+    mark(client)
     marked = client["marked"]
     for _ in range(5500):  # Each read is an entry, and a leader keeps 5,000 for those that lag.
         marked[0]
@@ -152,10 +192,9 @@ def test_a_damaged_leader_does_not_send_its_database_to_a_new_member(
     cluster.kill("etcd-3")
     shutil.rmtree(cluster.dir / "etcd-3")
     await_flush(cluster)
-    plan = json.loads((cluster.dir / "cluster.json").read_text())
-    second = f"https://127.0.0.1:{plan['etcd'][1]['client_port']}"
+    second = f"https://{address_of(cluster, 'etcd-2')}"
     cluster.etcdctl("--endpoints", second, "move-leader", f"{before['etcd-1']:x}")
-    flip_running(cluster, "etcd-1", IN_A_BATCH)
+    flip_running_batch(cluster, "etcd-1")
     cluster.up()
     assert replaced_since(before, cluster) == ["etcd-1", "etcd-3"]
     cluster.down()
@@ -164,8 +203,9 @@ def test_a_damaged_leader_does_not_send_its_database_to_a_new_member(
 
 
 def test_nodes_start_beside_a_damaged_member_on_any_machine(site):  # noqa: F811
-    mark(site.connect("writer"), [site.root / f"etcd-{machine}" for machine in MACHINES])
+    mark(site.connect("writer"))
     for damaged in MACHINES:
+        settle_machine(site, damaged)
         stop_all(site)
         flip(site.root / f"etcd-{damaged}", IN_A_BATCH)
         start_all(site, "etcd")
@@ -184,8 +224,8 @@ def test_nodes_start_beside_a_damaged_member_on_any_machine(site):  # noqa: F811
 @pytest.mark.parametrize("damaged", ["etcd-1", "etcd-2"])
 def test_a_member_that_is_damaged_while_it_runs_is_named_and_stops_nothing(cluster, damaged):
     array = cluster.connect().create_array("a", shape=(1,), dtype="int32")
-    port = json.loads((cluster.dir / "cluster.json").read_text())["etcd"][ETCD.index(damaged)]
-    told = f"127.0.0.1:{port['client_port']} has damaged data"
+    told = f"{address_of(cluster, damaged)} has damaged data"
+    settle(cluster, damaged)
 
     def damage():
         """It misses if the newest head is still in the member's buffer."""
@@ -200,6 +240,49 @@ def test_a_member_that_is_damaged_while_it_runs_is_named_and_stops_nothing(clust
     cluster.up()
     assert damaged in set_aside(cluster.dir)
     wait_until(lambda: cluster.run("status", "--check", check=False).returncode == 0)
+
+
+# Of the calls that match a pattern after the first hash, two in three fail, as if they had timed
+# out while a node appended to the log. That ends after nine such calls.
+BUSY_ETCDCTL = """#!/bin/sh
+case "$*" in *hashkv*) touch "$0.calls";; esac
+case "$*" in {pattern})
+  if [ -e "$0.calls" ]; then
+    echo >> "$0.calls"
+    calls=$(wc -l < "$0.calls")
+    if [ $calls -lt 9 ] && [ $((calls % 3)) != 0 ]; then
+      '{real}' "$1" "$2" "$3" "$4" "$5" "$6" "$8" "$9" put meanwhile - > /dev/null
+      exit 1
+    fi
+  fi;;
+esac
+exec '{real}' "$@"
+"""
+
+
+def up_while_busy(cluster, tmp_path, pattern):
+    program = tmp_path / "bin/etcdctl"
+    program.parent.mkdir()
+    program.write_text(BUSY_ETCDCTL.format(real=shutil.which("etcdctl"), pattern=pattern))
+    program.chmod(0o755)
+    env = os.environ | {"PATH": f"{program.parent}:{os.environ['PATH']}"}
+    upwell("up", "--dir", cluster.dir, env=env)
+    assert program.with_suffix(".calls").read_text()
+
+
+def test_a_hash_that_fails_blames_no_sound_member(cluster, tmp_path):
+    before = etcd_identities(cluster)
+    cluster.kill("etcd-1")
+    up_while_busy(cluster, tmp_path, "*--rev=*")
+    assert replaced_since(before, cluster) == []
+
+
+def test_a_write_that_fails_hides_no_damaged_member(cluster, tmp_path):
+    mark(cluster.connect())
+    before = etcd_identities(cluster)
+    flip_running_batch(cluster, "etcd-2")
+    up_while_busy(cluster, tmp_path, '*" del "*')
+    assert replaced_since(before, cluster) == ["etcd-2"]
 
 
 @pytest.fixture
