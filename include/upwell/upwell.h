@@ -70,7 +70,7 @@ class Stream {
   // that was not declared is read too. One that is passed over some dozens of times is forgotten.
   Result<Block> Take(std::span<const Box> boxes, FreshShape shape = FreshShape::kNone) const;
   void NextAsync(std::function<void(Result<Block>)> done) const;
-  // The same, if the block is already there. Otherwise it changes nothing. Never waits.
+  // The same, if the block is already there. Otherwise it changes nothing. Waits 2 ms at most.
   std::optional<Block> TakeReady(FreshShape shape = FreshShape::kNone,
                                  std::span<const Box> boxes = {}) const;
   // The next few blocks, as far as they are small, are a snapshot's and have arrived. Never waits.
@@ -111,7 +111,7 @@ class Array {
 
   // Never stale, never torn. After a failure, `out` holds nothing useful.
   Result<ReadInfo> Read(const Box& box, std::span<std::byte> out, ReadOptions options = {}) const;
-  // The same, if the cells were read ahead and need no round trip. Never waits, and never copies.
+  // The same, if the cells were read ahead and need no node. Waits 2 ms at most, and never copies.
   std::optional<StreamBlock> TakeReady(const Box& box, ReadOptions options = {}) const;
   // All at one version. `out` gets one box after another. Boxes that differ only in single cells,
   // as scattered points do, travel together and cost little more than their cells.
@@ -255,6 +255,9 @@ class Cluster {
   Status Drain(std::uint32_t node, const Progress& progress = {}) const;
   // Drains all of them, or refuses and drains none.
   Status DrainTogether(const std::vector<std::uint32_t>& nodes) const;
+  // Your word that a node which is down, or the process that a running one has replaced, will never
+  // run again. Changes then stop waiting for its notary. If it is only paused, reads may be stale.
+  Status DeclareDead(std::uint32_t node) const;
   Status Rebalance(const Progress& progress = {}) const;
 
   // Drops cached copies from every node's memory, and from its disk too if `disk`.

@@ -1,4 +1,5 @@
 // The public `Array`.
+#include "api/ask_now.h"
 #include "api/handles.h"
 #include "api/pool_fetcher.h"
 #include "client/cluster/metadata.h"
@@ -16,6 +17,13 @@ Result<Transaction> WriteOf(const Array::State& array, const Box& box,
     return Status(Code::kInvalidArgument, "a snapshot cannot be written; open the array itself");
   }
   return Transaction{.writes = {{Raw(array.reader->array_id()), box, cells}}};
+}
+
+std::optional<StreamBlock> TakeNow(ReadAhead& ahead, std::span<const Box> boxes,
+                                   std::optional<std::int64_t> room_bytes,
+                                   const ReadOptions& options) {
+  const Testimony testimony = AskNow(ahead.QuestionFor(boxes, options));
+  return ahead.TakeNow(boxes, room_bytes, options, testimony, BootTime());
 }
 
 }  // namespace
@@ -45,12 +53,12 @@ Result<ReadInfo> Array::Read(const Box& box, std::span<std::byte> out, ReadOptio
 }
 
 std::optional<StreamBlock> Array::TakeReady(const Box& box, ReadOptions options) const {
-  return state_->ahead.TakeNow({&box, 1}, std::nullopt, options, BootTime());
+  return TakeNow(state_->ahead, {&box, 1}, std::nullopt, options);
 }
 
 Result<ReadInfo> Array::Read(std::span<const Box> boxes, std::span<std::byte> out,
                              ReadOptions options) const {
-  if (auto block = state_->ahead.TakeNow(boxes, std::ssize(out), options, BootTime()))
+  if (auto block = TakeNow(state_->ahead, boxes, std::ssize(out), options))
     return Deliver(*std::move(block), out, options);
   const ReadAhead::Ticket ticket = state_->ahead.Claim(boxes, BootTime());
   const auto read = [&](Client& client) {

@@ -222,6 +222,12 @@ Status Cluster::DrainTogether(const std::vector<std::uint32_t>& nodes) const {
   return {};
 }
 
+Status Cluster::DeclareDead(std::uint32_t node) const {
+  pb::AdminRequest request;
+  request.set_dead(node);
+  return AdministerToEnd(*state_, request, {});
+}
+
 Status Cluster::Rebalance(const Progress& progress) const {
   pb::AdminRequest request;
   request.set_rebalance(true);

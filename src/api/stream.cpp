@@ -1,4 +1,5 @@
 // The public `Stream`.
+#include "api/ask_now.h"
 #include "api/handles.h"
 #include "api/pool_fetcher.h"
 #include "host/posix.h"
@@ -38,7 +39,8 @@ Result<Stream::Block> Stream::Take(std::span<const Box> boxes, FreshShape shape)
 }
 
 std::optional<Stream::Block> Stream::TakeReady(FreshShape shape, std::span<const Box> boxes) const {
-  return state_->ahead.TakeNextNow(shape, BootTime(), boxes);
+  const Testimony testimony = AskNow(state_->ahead.QuestionFor(boxes, shape));
+  return state_->ahead.TakeNextNow(shape, testimony, BootTime(), boxes);
 }
 
 Result<std::vector<Stream::Block>> Stream::TakeArrived() const {
@@ -46,7 +48,7 @@ Result<std::vector<Stream::Block>> Stream::TakeArrived() const {
   for (std::int64_t room = kMaxBatchBytes;
        state_->array->snapshot && blocks.size() < kMaxBatchBlocks;) {
     std::optional<Block> block =
-        state_->ahead.TakeNextNow(FreshShape::kNone, BootTime(), {}, &room);
+        state_->ahead.TakeNextNow(FreshShape::kNone, {}, BootTime(), {}, &room);
     if (!block) break;
     blocks.push_back(*std::move(block));
   }

@@ -103,6 +103,26 @@ class PersistentMap {
     return *value;
   }
 
+  // Calls `visit(key, value)` for each entry that `other` lacks, or has another value for. Between
+  // copies, that takes time only for what has changed.
+  template <typename Visit>
+  void ForEachNotIn(const PersistentMap& other, Visit visit) const {
+    if (root_ == other.root_) return;
+    Iterator theirs = other.begin();
+    for (Iterator mine = begin(); !mine.ahead_.empty();) {
+      const bool has_more = !theirs.ahead_.empty();
+      if (has_more && mine.ahead_.back() == theirs.ahead_.back()) {
+        mine.ahead_.pop_back();  // They share all that is to its right too.
+        theirs.ahead_.pop_back();
+      } else if (has_more && theirs->first < mine->first) {
+        ++theirs;
+      } else {
+        if (!has_more || *theirs != *mine) visit(mine->first, mine->second);
+        ++mine;
+      }
+    }
+  }
+
   void Set(Key key, Value value) { Insert(root_, {std::move(key), std::move(value)}); }
   // The key must not lie within this map.
   void Erase(const Key& key) {

@@ -1,4 +1,6 @@
 // flush, close, reopen, evict, drain, rebalance, lost and repair.
+#include <set>
+
 #include "base/status.h"
 #include "cli/commands.h"
 #include "cli/target.h"
@@ -36,26 +38,34 @@ Status Evict(const Cluster& cluster, const Arguments& arguments) {
   return cluster.Evict(tier == Tier::kDisk);
 }
 
-// All at once, or each would pass its shards to the next.
-Status DrainMachine(const Cluster& cluster, const ClusterStatus& status,
-                    const std::string& machine) {
-  std::vector<std::uint32_t> leaving;
-  int staying = 0;
-  for (const NodeStatus& node : status.nodes) {
-    if (!machine.empty() && node.machine == machine) {
-      leaving.push_back(node.id);
-    } else if (!node.state.starts_with("drain")) {
-      ++staying;
+// Each name is a node's number, or a machine's name for all of its nodes.
+Result<std::vector<const NodeStatus*>> NodesNamed(const ClusterStatus& status,
+                                                  const std::vector<std::string>& names) {
+  if (names.empty()) return Status(Code::kInvalidArgument, "NODE_ID is required");
+  std::set<const NodeStatus*> found;
+  for (const std::string& name : names) {
+    const auto id = ParseInteger(name, 1, INT32_MAX);
+    bool known = false;
+    for (const NodeStatus& node : status.nodes) {
+      if (id.ok() ? node.id != *id : name.empty() || node.machine != name) continue;
+      found.insert(&node);
+      known = true;
     }
+    if (known) continue;
+    if (id.ok())
+      return Error(Code::kNotFound, "there is no node {}; `upwell status` lists them", *id);
+    return Error(Code::kInvalidArgument,
+                 "NODE_ID: {:?} is no node's number or machine; see `upwell status`", name);
   }
-  if (leaving.empty())
-    return Error(Code::kInvalidArgument,
-                 "NODE_ID: {:?} is no node's number or machine; see `upwell status`", machine);
-  // A committer of 0.3.0 would refuse only the last ones, once the others were gone for good.
-  if (staying < 2)
-    return Error(Code::kInvalidArgument,
-                 "draining {} would leave fewer than two nodes; add one first", machine);
-  return cluster.DrainTogether(leaving);
+  return std::vector(found.begin(), found.end());
+}
+
+// All at once, or each would pass its shards to the next.
+Status DrainNodes(const Cluster& cluster, const std::vector<const NodeStatus*>& nodes) {
+  std::vector<std::uint32_t> ids(nodes.size());
+  std::ranges::transform(nodes, ids.begin(), &NodeStatus::id);
+  const auto drain_one = [&](const auto& report) { return cluster.Drain(ids.front(), report); };
+  return ids.size() == 1 ? WithProgress("draining", drain_one) : cluster.DrainTogether(ids);
 }
 
 // A node that is down cannot say what its machine ran, but the committer misses etcd's member.
@@ -75,17 +85,21 @@ void PointToEtcd(const ClusterStatus& status, const NodeStatus& leaving) {
 }
 
 Status Drain(const Cluster& cluster, const Arguments& arguments) {
-  const std::string& named = arguments.at("node_id");
-  const auto id = ParseInteger(named, 1, INT32_MAX);
-  const auto status = cluster.GetStatus();
-  if (!id.ok()) UPWELL_TRY(status);
-  const auto drain_one = [&](const auto& report) { return cluster.Drain(*id, report); };
-  UPWELL_TRY(id.ok() ? WithProgress("draining", drain_one) : DrainMachine(cluster, *status, named));
-  if (!status.ok()) return {};
-  const auto leaving = std::ranges::find_if(status->nodes, [&](const NodeStatus& node) {
-    return id.ok() ? node.id == *id : node.machine == named;
-  });
-  if (leaving != status->nodes.end()) PointToEtcd(*status, *leaving);
+  UPWELL_LET(status, cluster.GetStatus());
+  UPWELL_LET(leaving, NodesNamed(status, ValuesOf(arguments, "node_id")));
+  if (arguments.contains("dead")) {
+    for (const NodeStatus* node : leaving) UPWELL_TRY(cluster.DeclareDead(node->id));
+    std::erase_if(leaving, [](const NodeStatus* node) {
+      if (node->state == "up")
+        fmt::print(stderr, "Node {} runs, so it is not drained.\n", node->id);
+      return node->state == "up";
+    });
+  }
+  UPWELL_TRY(DrainNodes(cluster, leaving));
+  std::set<std::string> machines;
+  for (const NodeStatus* node : leaving) {
+    if (machines.insert(node->machine).second) PointToEtcd(status, *node);
+  }
   return {};
 }
 
@@ -122,7 +136,11 @@ std::vector<Command> AdminCommands() {
       ClusterCommand(
           "drain", "Move a node's shards away, and retire it for good", "upwell drain 3",
           {{"NODE_ID", "As `upwell status` shows it, or a machine's name for all of its nodes",
-            Option::kRequired}},
+            Option::kRepeated},
+           // --dead lets overwrites go on after most notaries are lost. It is off, since one that
+           // is only paused could confirm stale cells. Give it for machines that are gone for good.
+           // See journal/notaries.md.
+           {"--dead", "They, or what they replaced, will never run again", Option::kFlag}},
           Drain),
       ClusterCommand("rebalance", "Spread the shards evenly over the nodes", "upwell rebalance", {},
                      Rebalance),

@@ -62,13 +62,14 @@ std::shared_ptr<std::atomic<bool>> RisksWrites(const Settings& settings) {
 Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup setup,
                    std::int64_t nodes, Future<bool> stop) {
   NodeOptions options = setup.settings.node;
+  options.beside_etcd = HostsEtcd(setup.settings);
   options.interface_bytes = InterfaceBytes;
   options.process_memory = OwnProcessMemory();
   if (auto& resident = options.process_memory.resident_bytes)
     resident = [whole = resident, nodes] { return whole() / nodes; };
   UPWELL_CO_LET(disk, Blame("dir", OpenDisk(runtime, options.dir)));
   options.annotate = [&setup, nodes, at_risk = RisksWrites(setup.settings),
-                      hosts_etcd = HostsEtcd(setup.settings)](Counters& counters) {
+                      hosts_etcd = options.beside_etcd](Counters& counters) {
     counters["hosts_etcd_now"] = hosts_etcd ? 1 : 0;
     counters["dir_in_memory_now"] = *at_risk ? 1 : 0;
     AddResidentMemory(counters, nodes);

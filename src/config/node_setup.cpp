@@ -30,6 +30,7 @@ Status WorkOutAddresses(Settings& settings) {
   const Address listen = *ParseAddress(node.listen);
   if (node.machine.empty()) node.machine = HostName();
   node.boot_id = BootId();
+  node.network_stack = NetworkStackId();
   if (node.address.empty()) {
     node.address = IsWildcard(listen) ? fmt::format("{}:{}", HostName(), listen.port) : node.listen;
   }

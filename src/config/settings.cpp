@@ -147,12 +147,6 @@ std::span<const Setting> AllSettings() {
       {"shards", kFounding,
        "How many shards there are (8 for each first node, and at least 64 unless on S3)",
        UPWELL_PARSE(node.shards, ParseInteger(text, 1, kMaxShards))},
-      // With 800ms, most reads wait for neither the log nor a node, and the main job stalls about
-      // 0.1% of its time instead of 4%. It is off, since a pause that stops a clock can then give a
-      // stale read. Turn it on where no node's or reader's clock ever stops, as on bare metal. See
-      // journal/bug-paused-clock-stale-read.md.
-      {"lease", kFounding, "How long reads may skip the log; only for clocks that never stop (0)",
-       UPWELL_PARSE(node.lease, Period(text, 0ms))},
 
       {"memory", kTunable, "Memory for cells, on each node (256MiB)",
        UPWELL_PARSE(node.memory_bytes, Size(text, kLeastMemoryBytes))},

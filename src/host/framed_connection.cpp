@@ -78,7 +78,6 @@ class FramedConnection final : public Connection {
   }
   Task<Result<MessageHead>> ReceiveHead() override;
   Task<Result<Bytes>> ReceiveCells() override;
-  Tripwire SetTripwire() override { return stream_->socket()->SetTripwire(); }
   PathState Path() const override { return stream_->socket()->Path(); }
   std::string PeerAddress() const override { return stream_->PeerAddress(); }
   void HurryWhile(const std::function<bool()>& others_wait) override { others_wait_ = others_wait; }

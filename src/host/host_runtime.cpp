@@ -12,6 +12,7 @@
 #include "host/poller.h"
 #include "host/shared_pools.h"
 #include "host/tcp_network.h"
+#include "host/udp.h"
 
 namespace upwell {
 namespace {
@@ -45,6 +46,7 @@ Result<std::unique_ptr<HostRuntime>> HostRuntime::Create(NetworkOptions options)
 HostRuntime::HostRuntime(std::unique_ptr<Poller> poller, NetworkOptions options)
     : poller_(std::move(poller)),
       network_(MakeTcpNetwork(*this, *poller_, std::move(options))),
+      datagrams_(MakeUdp(*this, *poller_)),
       fork_depth_(fork_depth),
       last_driven_(BootTime()) {}
 

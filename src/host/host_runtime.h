@@ -69,6 +69,7 @@ class HostRuntime final : public Runtime {
 
   MonotonicTime Now() const override;
   Network& network() override { return *network_; }
+  Datagrams& datagrams() override { return *datagrams_; }
   std::uint64_t Random() override;
   Duration ProcessorTime() const override;
 
@@ -84,6 +85,7 @@ class HostRuntime final : public Runtime {
 
   std::unique_ptr<Poller> poller_;
   std::unique_ptr<Network> network_;
+  std::unique_ptr<Datagrams> datagrams_;
   std::uint64_t fork_depth_;
   MonotonicTime last_driven_;
   PollGauge poll_gauge_;

@@ -21,7 +21,6 @@ Result<std::unique_ptr<Socket>> Socket::Watch(Poller& poller, Fd fd) {
 }
 
 Socket::~Socket() {
-  if (reads_) ++*reads_;
   poller_.Forget(fd_);
   Shutdown();  // A forked child may hold a copy of the descriptor.
 }
@@ -29,9 +28,7 @@ Socket::~Socket() {
 Result<std::size_t> Socket::Read(std::span<std::byte> buffer) {
   if (!readable()) return 0;
   readiness_.readable = false;
-  if (reads_) ++*reads_;
   const ssize_t got = recv(fd(), buffer.data(), buffer.size(), 0);
-  if (reads_ && got < 0 && errno == EAGAIN) --*reads_;
   if (got == 0)
     return Status(Code::kUnavailable, "the other side closed it", Cause::kClosedInOrder);
   if (got < 0 && errno != EAGAIN) return SystemError(Code::kUnavailable, "receive");
@@ -68,16 +65,6 @@ Duration Socket::QuietFor() const {
   const tcp_info info = InfoOf(fd());
   if (info.tcpi_retransmits != 0) return {};
   return std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv) * 1ms;
-}
-
-// What has arrived is in the socket, or else its read has been counted, so it looks in that order.
-// Closing is counted too, so it does not matter whose the descriptor has become.
-Tripwire Socket::SetTripwire() {
-  if (!reads_) reads_ = std::make_shared<std::atomic<std::uint64_t>>();
-  return [fd = fd(), reads = reads_, before = reads_->load()] {
-    pollfd socket{.fd = fd, .events = POLLIN};
-    return poll(&socket, 1, 0) != 0 || *reads != before;
-  };
 }
 
 Status Socket::WakeAt(std::size_t bytes) {

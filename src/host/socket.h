@@ -58,8 +58,6 @@ class Socket final : public ByteStream {
   // that is much less than the time since the last `changed`.
   Duration QuietFor() const;
 
-  Tripwire SetTripwire();
-
   // Has `changed` report incoming bytes only once about this many are there. They must be due.
   Status WakeAt(std::size_t bytes);
 
@@ -72,8 +70,6 @@ class Socket final : public ByteStream {
   Fd fd_;
   Readiness readiness_;
   int wake_at_bytes_ = 1;
-  // Counts the reads that got something, each from before it began. Null until a tripwire is set.
-  std::shared_ptr<std::atomic<std::uint64_t>> reads_;
 };
 
 }  // namespace upwell

@@ -9,7 +9,7 @@
 
 #include "base/scope.h"
 #include "base/status.h"
-#include "host/address.h"
+#include "host/resolve.h"
 #include "host/tls.h"
 
 namespace upwell {
@@ -22,20 +22,6 @@ constexpr int kProbeAfterSeconds = 10;
 // before it sends those again, but only this long for any other packet.
 constexpr Duration kRedialAfter = 200ms;
 constexpr int kBacklog = 65'535;
-
-using Endpoints = std::shared_ptr<const addrinfo>;
-
-// Blocks, unless `flags` has AI_NUMERICHOST.
-Result<Endpoints> Resolve(const Address& address, int flags) {
-  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  const int error =
-      getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
-  if (error != 0) {
-    return Error(Code::kUnavailable, "cannot resolve '{}': {}", address.host, gai_strerror(error));
-  }
-  return Endpoints(found, freeaddrinfo);
-}
 
 // Accepted sockets inherit these options from their listener.
 Fd MakeSocket(const addrinfo& endpoint) {
@@ -83,14 +69,8 @@ Task<Result<std::unique_ptr<ByteStream>>> Dial(Poller& poller, const addrinfo& e
 
 Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(Runtime& runtime, Poller& poller,
                                                      std::string address, NodeUsers users) {
-  UPWELL_CO_LET(parsed, ParseAddress(address));
-  auto endpoints = Resolve(parsed, AI_NUMERICHOST);
-  if (!endpoints.ok()) {
-    endpoints = co_await runtime.Offload([name = parsed] { return Resolve(name, 0); });
-  }
-  UPWELL_CO_TRY(endpoints);
-
-  const addrinfo* endpoint = endpoints->get();
+  UPWELL_CO_LET(endpoints, co_await LookUp(runtime, address));
+  const addrinfo* endpoint = endpoints.get();
   auto first = co_await Within(Now() + kRedialAfter, Dial(poller, *endpoint, address, users));
   if (!first) first = co_await Dial(poller, *endpoint, address, users);
   auto stream = *std::move(first);

@@ -35,7 +35,7 @@ Status CheckArguments(const Arguments& arguments) {
 }
 
 auto FoundingValues(const Settings& settings) {
-  return std::tie(settings.archive, settings.node.shards, settings.node.lease);
+  return std::tie(settings.archive, settings.node.shards);
 }
 
 // A copy of the directory has the original's ports and secrets. It would take the original's etcd
@@ -262,7 +262,7 @@ Status LocalCluster::SaveSettings(const Arguments& changes) {
   if (plan_.formed &&
       FoundingValues(*ParseSettings(before)) != FoundingValues(*ParseSettings(after))) {
     return Error(Code::kInvalidArgument,
-                 "--archive, --shards and --lease cannot change once a cluster has formed; leave "
+                 "--archive and --shards cannot change once a cluster has formed; leave "
                  "them out to keep those in {}",
                  ConfigPath().string());
   }

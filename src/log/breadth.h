@@ -1,4 +1,4 @@
-// What a reader's lease covers of an array.
+// What the notaries speak for in an array.
 #pragma once
 
 #include <numeric>
@@ -15,10 +15,9 @@ inline std::int64_t BreadthOf(const ArrayEntry& array) {
          array.steps.restarts;
 }
 
-// No reader holds a step from this one on: the one that is being written, until it is whole or
-// published. It never falls, so the log alone shows that the writers of a new step have no reader
-// to wait for.
-inline std::int64_t FirstUnleasedStep(const ArrayEntry& array) {
+// How many steps come before the one that is being written, and that one too once it is whole or
+// published. It never falls. Notaries speak only for these, so new steps need no note.
+inline std::int64_t SettledSteps(const ArrayEntry& array) {
   if (!array.settled_steps || array.source) return INT64_MAX;
   const auto& published = array.published.runs();
   return std::max(*array.settled_steps, published.empty() ? 0 : published.rbegin()->second);

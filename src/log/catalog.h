@@ -67,10 +67,10 @@ struct ArrayEntry {
   ArrayId original{};  // If not zero, this is the hidden copy for one of that array's layouts.
   std::shared_ptr<const pb::Source> source = {};    // Null unless files are attached to it.
   std::optional<std::int64_t> withdrawn_from = {};  // As in `ArrayInfo`.
-  // See `FirstUnleasedStep`. Not known for an array that was created below level 3.
+  // See `SettledSteps`. Not known for an array that was created below level 3.
   std::optional<std::int64_t> settled_steps = {};
   Version first_grown{};         // The record that first changed its shape at level 3, if any has.
-  bool length_unleased = false;  // No member's lease has ever spoken for its number of steps.
+  bool length_unleased = false;  // Only 0.4.0 looks at it, but it counts in the state's hash.
   StepMarks steps = {};
   // From level 5 on. The id of the group with whose other arrays its window moves, if any.
   std::uint64_t window_group = 0;

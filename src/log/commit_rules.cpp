@@ -15,15 +15,13 @@
 namespace upwell {
 namespace {
 
-// An expelled member and its readers may still hold leases, but those cover only settled steps.
+// An expelled member of 0.4.0 may still hold a lease, but that covers only settled steps.
 bool IsExcused(const LogState& state, const Seat& seat, const pb::Change& change) {
   const auto may_be_leased = [&](const pb::Part& part) {
     const auto array = state.catalog->Find(ArrayId{part.array()});
-    return array &&
-           (*DecodeBox(part.box()))[array->layout->order_dim].start < FirstUnleasedStep(*array);
+    return array && (*DecodeBox(part.box()))[array->layout->order_dim].start < SettledSteps(*array);
   };
-  return state.IsLeftBehind(seat.member) &&
-         (std::ranges::none_of(change.parts(), may_be_leased) || Sabotaged("overwrite-past-crash"));
+  return state.IsLeftBehind(seat.member) && std::ranges::none_of(change.parts(), may_be_leased);
 }
 
 Status CheckAcks(const LogState& state, const std::vector<ShardId>& shards,

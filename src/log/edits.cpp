@@ -435,7 +435,7 @@ class Editor {
   Status Unpublish(const pb::Edit::Steps& steps) {
     if (steps.start() < 0) return Error(Code::kOutOfRange, "no array has a step {}", steps.start());
     return draft_.Modify(steps.array(), [&](ArrayEntry& array) {
-      if (array.settled_steps) array.settled_steps = FirstUnleasedStep(array);
+      if (array.settled_steps) array.settled_steps = SettledSteps(array);
       WithdrawSteps(state_, array, steps.start());
       return Status();
     });

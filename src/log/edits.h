@@ -23,7 +23,7 @@ struct EditedCatalog {
 Result<EditedCatalog> ApplyEdits(const LogState& state, const pb::Change& change);
 
 void EndWatches(LogState& state, std::span<const ArrayId> written);
-// Call when `box` has been written. See `FirstUnleasedStep`.
+// Call when `box` has been written. See `SettledSteps`.
 void SettleSteps(LogState& state, ArrayId id, const Box& box);
 // Lets members answer for the number of steps of an array that has never grown.
 Status LeaseLength(LogState& state, ArrayId id);

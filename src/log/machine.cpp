@@ -11,6 +11,7 @@
 #include "log/layout_rules.h"
 #include "log/level.h"
 #include "log/membership.h"
+#include "log/panel.h"
 #include "log/prepared.h"
 #include "log/step_rules.h"
 #include "log/write_marks.h"
@@ -177,6 +178,10 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
       return ApplyLosses(record.damaged(), state_.shards.size(), state_.damaged);
     case pb::Record::kLeaseLength:
       return LeaseLength(state_, ArrayId{record.lease_length()});
+    case pb::Record::kPanel:
+      return SeatPanel(state_, record.panel());
+    case pb::Record::kNotaryEnded:
+      return EndNotary(state_, record.notary_ended());
     case pb::Record::kClosed:
       state_.closed = record.closed();
       return {};

@@ -143,6 +143,7 @@ pb::State Encode(const LogState& state) {
   out.set_pulse(Raw(state.pulse));
   out.set_pulse_wanted(Raw(state.pulse_wanted));
   out.set_closed(state.closed);
+  if (state.panel.since() != 0) *out.mutable_panel() = state.panel;
   out.set_write_horizon(Raw(state.write_horizon));
   Encode(*state.catalog, out.mutable_catalog());
   state.users.Encode(out.mutable_users());
@@ -192,6 +193,7 @@ Result<LogState> Decode(const pb::State& state) {
                .pulse_wanted = Version{state.pulse_wanted()},
                .catalog = std::make_shared<const Catalog>(std::move(catalog))};
   out.closed = state.closed();
+  out.panel = state.panel();
   out.write_horizon = Version{state.write_horizon()};
   out.decided.assign(state.decided().begin(), state.decided().end());
   for (int i = 0; i + 1 < state.unsettled_cells_size(); i += 2)

@@ -84,13 +84,13 @@ struct LogState {
   // How much has been written of each array's first step that is not settled.
   std::map<ArrayId, std::int64_t> unsettled_cells = {};
   WriteMarksById write_marks = {};  // From level 5 on. See log/write_marks.h.
+  pb::Panel panel = {};             // From level 5 on. See log/panel.h.
   bool closed = false;  // An operator has barred changes, so that a flush can be the last.
   // Only at a checkpoint: the low halves of the ids decided since the horizon. They let a recovery
   // tell which pieces on the nodes' disks it lacks. `Encode` sorts them.
   std::vector<std::uint64_t> decided;
 
   bool founded() const { return !shards.empty(); }
-  Duration lease() const { return Duration(found.lease_ns()); }
   const ShardEntry& shard(ShardId id) const { return shards[Raw(id)]; }
   Status CheckOpen() const;
   // The same, but for revocations, and the unnamed snapshots that reads take.
@@ -99,7 +99,7 @@ struct LogState {
   bool HasExpired(const pb::Change& change) const;
   // Whether the member is registered and not expelled.
   bool InGoodStanding(MemberId member) const;
-  // Whether new steps may go on without it, although its lease may not have run out.
+  // Whether new steps may go on without it, before it is gone.
   bool IsLeftBehind(MemberId member) const {
     return level >= Level::kRelease03 && !InGoodStanding(member);
   }

@@ -8,6 +8,7 @@
 #include "node/committer/admin_service.h"
 #include "node/committer/commit_service.h"
 #include "node/committer/member_service.h"
+#include "node/committer/panel_keeper.h"
 #include "node/committer/snapshot_expiry.h"
 #include "node/handoff/joiner.h"
 #include "node/image/merger.h"
@@ -25,6 +26,7 @@
 #include "node/read/catalog_service.h"
 #include "node/read/read_service.h"
 #include "node/repair/loss_service.h"
+#include "node/replica/relay.h"
 #include "node/source/attach_guard.h"
 #include "node/source/manifest_keeper.h"
 #include "node/source/source_service.h"
@@ -62,7 +64,6 @@ class Node {
     election_.OnRecord(applied);
     mover_.OnRecord(applied);
     checkpointer_.OnRecord(applied);
-    second_clock_.OnRecord(applied);
     catalog_.OnRecord();
     joiner_.OnRecord(applied);
     archiver_.OnRecord(applied);
@@ -80,9 +81,10 @@ class Node {
     open_ = true;
     tasks_.Spawn(bookmark_.Run());
     tasks_.Spawn(barriers_.Run());
-    tasks_.Spawn(second_clock_.Run());
+    tasks_.Spawn(notary_.Run());
+    tasks_.Spawn(freshness_.Run());
     tasks_.Spawn(follower_.Run());
-    tasks_.Spawn(leases_.Run());
+    tasks_.Spawn(panel_.Run());
     tasks_.Spawn(observer_.Run());
     tasks_.Spawn(election_.Run());
     tasks_.Spawn(mover_.Run());
@@ -122,7 +124,9 @@ class Node {
     UPWELL_CO_TRY(co_await witness_.Await([this] { return Listen(); }));
     UPWELL_CO_TRY(co_await pieces_.Recover(bookmark_.had_left()));
     co_await tiers_.disk().Recover();
-    co_return Listen();
+    UPWELL_CO_TRY(Listen());
+    co_await notary_.Open(world_.disk);
+    co_return Status();
   }
 
   Status Listen() {
@@ -166,12 +170,9 @@ class Node {
     Route<UsersMethod>(catalog_, &CatalogService::ListUsers);
     Route<AwaitStepMethod>(catalog_, &CatalogService::AwaitStep);
     Route<ReadMethod>(reads_, &ReadService::Read);
-    Route<RenewLeaseMethod>(guesses_, &GuessService::Renew);
+    Route<ReportUseMethod>(guesses_, &GuessService::ReportUse);
     Route<AwaitWritesMethod>(guesses_, &GuessService::AwaitWrites);
-    Route<RecallMethod>(leases_, &ReaderLeases::AwaitRecall);
-    Route<EndLeasesMethod>(leases_, &ReaderLeases::EndLeases);
     Route<HintMethod>(image_service_, &ImageService::Hint);
-    Route<VouchMethod>(voucher_, &Voucher::Vouch);
     Route<CopyImageMethod>(copier_, &Copier::Copy);
     Route<ShareLoadMethod>(spreader_, &Spreader::Share);
     Route<CommitMethod>(commits_, &CommitService::Commit);
@@ -179,9 +180,7 @@ class Node {
     Route<AwaitNameMethod>(catalog_, &CatalogService::AwaitName);
     Route<RenewMethod>(snapshot_expiry_, &SnapshotExpiry::Renew);
     Route<AdminMethod>(admin_, &AdminService::Admin);
-    Route<LeaseLeftMethod>(second_clock_, &SecondClock::LeaseLeft);
-    Route<ConfirmMethod>(second_clock_, &SecondClock::Confirm);
-    Route<AlarmMethod>(second_clock_, &SecondClock::AwaitAlarm);
+    Route<NoteMethod>(notary_, &Notary::Note);
     Route<FollowMethod>(relay_, &Relay::Follow);
     Route<BookmarkMethod>(bookmark_, &LogBookmark::Note);
     Route<WitnessMethod>(witness_, &LogWitness::Testify);
@@ -279,13 +278,14 @@ class Node {
   AdaptiveTimeout adaptive_{options_.failure_timeout};
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_, adaptive_};
   Barriers barriers_{log_, options_, counters_, follower_};
-  SecondClock second_clock_{log_, counters_, caller_, barriers_};
-  AccessControl access_{log_, barriers_, second_clock_};
-  ReaderLeases leases_{log_, barriers_, second_clock_, access_, caller_, counters_};
+  Notary notary_{log_, options_, world_.runtime, barriers_};
+  Notes notes_{log_, caller_, counters_, follower_, notary_};
+  Freshness freshness_{log_, world_.runtime, barriers_, notary_};
+  AccessControl access_{log_, barriers_};
   Relay relay_{log_, options_, follower_, barriers_,
                [this](MemberId member) { mover_.OnVouched(member); }};
-  Appender appender_{log_,    options_, world_.runtime, world_.log,
-                     caller_, replica_, follower_,      barriers_};
+  Appender appender_{log_,     options_,  world_.runtime, world_.log, caller_,
+                     replica_, follower_, barriers_,      notes_};
   Observer observer_{log_, options_, world_.runtime, caller_, counters_, *usage_, adaptive_};
   Election election_{log_,
                      options_,
@@ -297,21 +297,22 @@ class Node {
                      observer_,
                      [this] { return Vitals(); },
                      std::bind_front(&Node::OnHeartbeatReply, this)};
-  Membership membership_{log_,       options_,  world_.runtime, world_.disk, archive_,
-                         world_.log, exit_,     replica_,       bookmark_,   follower_,
-                         barriers_,  appender_, leases_,        election_};
+  Membership membership_{log_,       options_, world_.runtime, world_.disk, archive_,
+                         world_.log, exit_,    replica_,       bookmark_,   follower_,
+                         appender_,  notary_,  election_};
   LogWitness witness_{log_, options_, caller_, follower_, bookmark_, membership_};
   ShardMover mover_{log_, options_, counters_, appender_, election_, adaptive_};
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
                              pulse_, world_.log, appender_,      counters_};
   Forwarder forwarder_{log_, caller_};
-  CommitService commits_{log_,      options_,  world_.runtime, pacer_,  barriers_,  relay_,
-                         appender_, bookmark_, checkpointer_,  leases_, forwarder_, counters_};
-  AdminService admin_{log_, options_, barriers_, appender_, mover_, checkpointer_};
+  CommitService commits_{log_,      options_,      world_.runtime, pacer_,     barriers_, appender_,
+                         bookmark_, checkpointer_, caller_,        forwarder_, counters_};
+  PanelKeeper panel_{log_, options_, world_.runtime, appender_, notes_};
+  AdminService admin_{log_, options_, barriers_, appender_, mover_, panel_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
-  CatalogService catalog_{log_, options_, world_.runtime, barriers_, second_clock_};
+  CatalogService catalog_{log_, options_, world_.runtime, barriers_, freshness_};
 
   TierManager tiers_{world_.runtime,
                      world_.disk,
@@ -343,7 +344,7 @@ class Node {
   PeerPieces peers_{log_, options_, caller_, pieces_, tiers_.memory()};
   WriteRoom write_room_{log_, counters_, appender_, pieces_};
   StageService stages_{log_,    options_, world_.runtime, counters_, barriers_, tiers_.memory(),
-                       pieces_, peers_,   write_room_,    leases_,   forwarder_};
+                       pieces_, peers_,   write_room_,    forwarder_};
   DirtyChunks dirty_{log_, pieces_, tiers_.memory(), std::bind_front(&Node::OnWritten, this)};
   Images images_{log_,   options_,     world_.runtime, archive_, counters_, barriers_,
                  tiers_, source_tier_, pieces_,        peers_,   dirty_,    *usage_};
@@ -352,16 +353,15 @@ class Node {
                          std::bind_front(&Usage::HasLeft, usage_)};
   Merger merger_{log_, images_, pieces_, dirty_,
                  tiers_.memory().share_bytes(MemoryUse::kPieces) / 4 * 3};
-  ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_};
+  ImageService image_service_{log_, tiers_, images_, prefetcher_};
   Spreader spreader_{log_, options_, caller_, tiers_.memory()};
-  Voucher voucher_{log_, caller_, barriers_, dirty_, image_service_};
   Copier copier_{log_, options_, counters_, caller_, tiers_, dirty_, images_, image_service_};
-  GuessService guesses_{log_, counters_, barriers_, dirty_, images_, image_service_, leases_};
-  ReadService reads_{log_,          options_,        world_.runtime, counters_,      barriers_,
-                     second_clock_, tiers_.memory(), images_,        image_service_, spreader_,
-                     voucher_,      copier_,         admission_,     guesses_,       appender_};
+  GuessService guesses_{log_, counters_, notary_, dirty_, image_service_};
+  ReadService reads_{log_,       options_,        world_.runtime, counters_,      barriers_,
+                     freshness_, tiers_.memory(), images_,        image_service_, spreader_,
+                     copier_,    admission_,      guesses_};
   Mirror mirror_{log_, options_, caller_, counters_, tiers_};
-  Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, mirror_, leases_};
+  Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, mirror_};
   RootWriter roots_{log_, options_, appender_, archive_, pulse_, tiers_};
   ImagePacker packer_{world_.runtime, tiers_, dirty_, images_, roots_.pack_bytes()};
   Archiver archiver_{log_, options_, archive_, pieces_, packer_, roots_};
@@ -385,11 +385,11 @@ class Node {
   SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader(), archive_, pulse_};
   AttachGuard attach_guard_{log_, sources_};
   WaitService waits_{log_};
-  StatusService status_{
-      log_,          options_,   counters_,         barriers_,  tiers_,     pieces_,
-      dirty_,        images_,    archiver_,         scrubber_,  collector_, pulse_,
-      checkpointer_, losses_,    archive_,          admission_, *usage_,    reads_.advice(),
-      appender_,     world_.log, world_.log_members};
+  StatusService status_{log_,       options_,   counters_,         barriers_, tiers_,
+                        pieces_,    dirty_,     images_,           archiver_, scrubber_,
+                        collector_, pulse_,     checkpointer_,     losses_,   archive_,
+                        admission_, *usage_,    reads_.advice(),   appender_, notes_,
+                        freshness_, world_.log, world_.log_members};
 
   Server server_{world_.runtime,
                  {.tokens = options_.tokens,

@@ -26,6 +26,12 @@ std::string BootId() {
   return id;
 }
 
+std::string NetworkStackId() {
+  std::error_code unknown;
+  const std::string name = std::filesystem::read_symlink("/proc/self/ns/net", unknown);
+  return unknown || BootId().empty() ? "" : BootId() + name;
+}
+
 // Only a local address can be bound.
 bool IsThisMachine(const std::string& host) {
   addrinfo* first = nullptr;

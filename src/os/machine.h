@@ -14,6 +14,9 @@ std::string HostName();
 // Names this run of the kernel, and is the same in all of its containers. Empty if it is hidden.
 std::string BootId();
 
+// Differs between any two places where the same port can be taken at one time. Empty if unknown.
+std::string NetworkStackId();
+
 // Whether `host` resolves to one of this machine's addresses.
 bool IsThisMachine(const std::string& host);
 

@@ -176,6 +176,7 @@ LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, Recover
   state.next_array = Raw(start) + life % kFirstArrayIds;  // Two lives may share an era.
   state.committer = {};
   state.members.clear();
+  state.panel.Clear();
   state.decided.clear();
   state.closed = false;
   // Any of them may have been revoked since, and a copy of the archive cannot tell which.

@@ -114,10 +114,6 @@ void Caller::HangUp(const std::string& address, Channel channel) {
   state_->channels[address].at(static_cast<std::size_t>(channel)).clear();
 }
 
-Tripwire Caller::SetTripwire(const std::string& address, Channel channel) {
-  return state_->StreamsTo(address, channel).front()->link.SetTripwire();
-}
-
 void Caller::TellRaw(const std::string& address, std::uint16_t method, Channel channel,
                      std::string request) {
   state_->StreamsTo(address, channel).front()->link.Tell(method, std::move(request));

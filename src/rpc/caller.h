@@ -43,7 +43,7 @@ class Caller {
   // Connects before a call needs it. A failure is left for that call to meet.
   Task<> Connect(std::string address, Channel channel, MonotonicTime deadline);
 
-  // How the connections to an address stand. Those for recalls are left out.
+  // How the connections to an address stand.
   struct Standing {
     bool reached = false;         // Its machine has taken one.
     std::optional<Channel> open;  // The most urgent channel that needs no handshake.
@@ -54,9 +54,6 @@ class Caller {
   MonotonicTime HeardAt(const std::string& address) const;
   // Closes that channel's connections, once their calls have ended.
   void HangUp(const std::string& address, Channel channel);
-
-  // On the connection that the next small call would use. Empty if that is not open.
-  Tripwire SetTripwire(const std::string& address, Channel channel);
 
   // Sends without waiting, and gets no answer. Dropped if the connection is down or backed up.
   template <typename M>

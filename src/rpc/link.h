@@ -37,7 +37,6 @@ class Link {
 
   // See `Caller`.
   Task<> AwaitOpen(MonotonicTime deadline);
-  Tripwire SetTripwire() { return open_ ? connection_->SetTripwire() : nullptr; }
   Task<Result<Reply<std::string>>> Call(std::uint16_t method, std::string request,
                                         std::vector<Bytes> cells, MonotonicTime deadline,
                                         bool* sent);

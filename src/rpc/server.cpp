@@ -375,8 +375,8 @@ void Server::State::Start(const std::shared_ptr<Session>& session, Request reque
     return;
   }
   const bool awaited = request.envelope.kind == Kind::kCall;
-  // A call that stands waiting for a recall or an alarm is no work, done or given up.
-  const bool stands = (*route)->channel >= Channel::kRecall;
+  // A call that stands until its connection ends is no work, done or given up.
+  const bool stands = (*route)->channel >= Channel::kWatch;
   if (stands) session->standing_call = request.envelope.call;
   const bool metered = awaited && !stands && (*route)->channel != Channel::kControl &&
                        request.envelope.method < kFirstPeerMethod;

@@ -34,10 +34,6 @@ struct LateCells {
   }
 };
 
-// Gives whether anything has reached a connection since the wire was set, read or not, or the
-// connection has ended. Any thread may call it, also once the connection is gone. It never waits.
-using Tripwire = std::function<bool()>;
-
 // What the kernel knows of a connection, however busy the processes at its ends are.
 struct PathState {
   Duration silent_for = Duration::max();  // Since a byte last arrived, read or not.
@@ -74,7 +70,6 @@ class Connection {
   // to read for less long. A network whose peers cannot stall ignores it.
   virtual void HurryWhile(const std::function<bool()>& /*others_wait*/) {}
 
-  virtual Tripwire SetTripwire() = 0;
   virtual PathState Path() const = 0;
 
   // Where the other side is, for people to read.

@@ -10,6 +10,7 @@
 #include "base/scheduler.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "runtime/datagrams.h"
 #include "runtime/network.h"
 
 namespace upwell {
@@ -21,6 +22,7 @@ class Runtime : public Scheduler {
   static constexpr std::int64_t kMaxInlineWorkBytes = 256 * kKiB;
 
   virtual Network& network() = 0;
+  virtual Datagrams& datagrams() = 0;
 
   // Unpredictable on a real host, also after a fork. Seeded in the simulator.
   virtual std::uint64_t Random() = 0;

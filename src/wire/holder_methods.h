@@ -6,8 +6,7 @@
 
 namespace upwell {
 
-using LeaseLeftMethod = PeerMethod<250, pb::Empty, pb::Word>;
-using VouchMethod = PeerMethod<251, pb::VouchRequest, pb::VouchResponse, Channel::kRead>;
+// 0.4.0 also has 250 and 251.
 using CopyImageMethod = PeerMethod<252, pb::CopyImageRequest, pb::CopyImageResponse, Channel::kRead,
                                    IfAbandoned::kCancel>;
 using ListBlocksMethod =

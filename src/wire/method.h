@@ -8,10 +8,10 @@ namespace upwell {
 // The least that a caller's token must allow. Each includes those before it.
 enum class Access : std::uint8_t { kRead, kWrite, kAdmin, kNode };
 
-// Each channel has its own connection, so that bulk data never delays what is urgent. Nothing
-// but recalls and alarms comes by the last two, so that a client can see one without reading it.
-enum class Channel : std::uint8_t { kControl, kRead, kBulk, kRecall, kAlarm };
-inline constexpr int kChannelCount = 5;
+// Each channel has its own connection, so that bulk data never delays what is urgent. The last
+// carries only a call that is never answered.
+enum class Channel : std::uint8_t { kControl, kRead, kBulk, kWatch };
+inline constexpr int kChannelCount = 4;
 
 // What becomes of a handler whose caller has cancelled the call or gone. Only one that changes
 // nothing may be cancelled, and what it shares with others must belong to them all.

@@ -17,6 +17,7 @@ using PollMethod = PeerMethod<102, pb::Empty, pb::PollResponse>;
 using ProposeMethod = PeerMethod<103, pb::ProposeRequest, pb::Empty>;
 using FetchPiecesMethod =
     PeerMethod<104, pb::FetchPiecesRequest, pb::FetchPiecesResponse, Channel::kBulk>;
+using EndLeasesMethod = PeerMethod<160, pb::EndLeasesRequest, pb::Empty>;
 // Is answered once the callee's disk has noted that batch of the log. Fails with kIoError if that
 // disk has failed or hung for a while.
 using BookmarkMethod =

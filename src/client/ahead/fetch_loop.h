@@ -1,5 +1,4 @@
-// The fetcher's side of read-ahead: it fetches slices in batches and in time, and keeps up the
-// leases of those that have arrived.
+// The fetcher's side of read-ahead: it fetches slices in batches and in time.
 #pragma once
 
 #include <memory>
@@ -53,6 +52,9 @@ void WakeFetchLoop(const std::shared_ptr<AheadState>& state);
 // Whether `second` is among what may be fetched for a reader whose only read was `first`.
 bool IsOpeningGuess(const Reader& reader, const Box& first, const Box& second);
 
+// Whether a guess may be larger than its read, which is cut out only on the notaries' word.
+bool MayEnclose(Client& client);
+
 // Gives the slice room for its cells, unless it has that.
 Status MakeRoom(Slice& slice);
 
@@ -66,7 +68,7 @@ class SliceBuffer {
   // Cells that the slices have travel only if they have changed. After a failure they may have
   // some. See `upwell::Fetch`.
   Task<Status> Fetch(Client& client, const Reader& reader, const Hint& hint, ReadOptions options,
-                     Guess* guess);
+                     bool is_guess);
 
   const std::vector<std::shared_ptr<Slice>>& slices() const { return slices_; }
   std::int64_t received_bytes() const { return buffer_ ? buffer_->received_bytes : 0; }

@@ -47,6 +47,13 @@ std::shared_ptr<std::byte> CopyOfPart(const Box& part, const Box& whole, const s
   return bytes;
 }
 
+// The one that has these boxes, or else a guess from which they can be cut.
+std::shared_ptr<Slice> SliceFor(const SliceQueue& queue, std::span<const Box> boxes) {
+  std::shared_ptr<Slice> slice = queue.Find(boxes);
+  if (!slice && boxes.size() == 1 && !queue.declared) return queue.FindAround(boxes.front());
+  return slice;
+}
+
 // After a hit, the guesses go on. Gives the evidence for the one that it has proved right.
 std::optional<Evidence> NoteHit(SliceQueue& queue) {
   if (queue.declared) return std::nullopt;
@@ -139,21 +146,43 @@ Status ReadAhead::Declare(std::span<const Box> boxes, MonotonicTime now,
   return {};
 }
 
-// A lease leaves something open: this process may know more than the lease's node did.
-bool ReadAhead::IsCurrent(const Slice& slice, const KnownArray::Facts& facts, FreshShape shape,
-                          MonotonicTime now) const {
-  if (!IsLeased(slice, now)) return false;
-  if (state_->reader->snapshot()) return true;
-  const auto admitted = [&](const Box& box) { return facts.entry.Admits(box).ok(); };
-  if (state_->reader->array()->open_doubt() != 0 || !std::ranges::all_of(slice.boxes, admitted))
+// These two require the queue's lock.
+std::optional<Question> ReadAhead::QuestionFor(const Slice& slice, FreshShape shape) const {
+  if (slice.fetching || !slice.attested.panel ||
+      (shape == FreshShape::kAll && !Sabotaged("held-cells-cover-shape")))
+    return std::nullopt;
+  return Question{slice.attested.panel, state_->reader->array_id(), slice.steps};
+}
+
+bool ReadAhead::IsCurrent(Slice& slice, const KnownArray::Facts& facts, FreshShape shape,
+                          const Testimony& testimony) const {
+  if (state_->reader->snapshot()) return slice.is_whole && !slice.fetching;
+  if (!QuestionFor(slice, shape)) return false;
+  Attestation& attested = slice.attested;
+  if (!testimony.Confirms(attested.panel->card.id(), attested.version, slice.steps)) {
+    if (testimony.panel != 0) attested = {};  // Marks never fall, so it is no use to ask again.
     return false;
-  return shape == FreshShape::kNone || Sabotaged("lease-covers-shape") ||
-         (shape == FreshShape::kAllButSteps && slice.breadth == BreadthOf(facts.entry));
+  }
+  return shape == FreshShape::kNone || attested.breadth == BreadthOf(facts.entry) ||
+         Sabotaged("held-cells-cover-shape");
+}
+
+std::optional<Question> ReadAhead::QuestionFor(std::span<const Box> boxes, FreshShape shape) const {
+  return state_->With([&](SliceQueue& queue) {
+    const std::shared_ptr<Slice> slice = SliceFor(queue, boxes);
+    return slice ? QuestionFor(*slice, shape) : std::nullopt;
+  });
+}
+
+std::optional<Question> ReadAhead::QuestionFor(std::span<const Box> boxes,
+                                               const ReadOptions& options) const {
+  return QuestionFor(boxes, NeededBy(options));
 }
 
 template <typename Fits>
 std::optional<ReadAhead::Block> ReadAhead::TakeIf(std::span<const Box> boxes, FreshShape shape,
-                                                  MonotonicTime now, Fits fits) {
+                                                  const Testimony& testimony, MonotonicTime now,
+                                                  Fits fits) {
   const auto facts = state_->reader->array()->facts();
   std::optional<Evidence> proved;
   Block block;
@@ -163,14 +192,11 @@ std::optional<ReadAhead::Block> ReadAhead::TakeIf(std::span<const Box> boxes, Fr
   const Layout& layout = state_->reader->layout();
   bool wake = false;
   const bool taken = state_->With([&](SliceQueue& queue) {
-    std::shared_ptr<Slice> slice = queue.Find(boxes);
-    if (!slice && boxes.size() == 1 && !queue.declared) {
-      slice = queue.FindAround(boxes.front());
-      if (slice) whole = slice->boxes.front();
-    }
+    std::shared_ptr<Slice> slice = SliceFor(queue, boxes);
     if (!slice) return false;
+    if (!boxes.empty() && !std::ranges::equal(boxes, slice->boxes)) whole = slice->boxes.front();
     bytes = whole ? BytesOf(layout, boxes) : slice->bytes;
-    if ((whole && bytes > kMaxPartBytes) || !IsCurrent(*slice, *facts, shape, now) ||
+    if ((whole && bytes > kMaxPartBytes) || !IsCurrent(*slice, *facts, shape, testimony) ||
         !fits(bytes, *facts)) {
       return false;
     }
@@ -182,7 +208,8 @@ std::optional<ReadAhead::Block> ReadAhead::TakeIf(std::span<const Box> boxes, Fr
     pattern = std::move(slice->pattern);
     // The fetch loop frees the rest of it.
     queue.spent.push_back({std::move(slice), SliceQueue::Spent::Fate::kAlreadyThere});
-    wake = queue.MustWake(now, /*as_planned=*/!whole);
+    // After the second read, the opening's wrong guesses fill the queue.
+    wake = queue.MustWake(now, /*as_planned=*/!whole && queue.schedule.reads() != 2);
     return true;
   });
   if (!taken) return std::nullopt;
@@ -196,21 +223,25 @@ std::optional<ReadAhead::Block> ReadAhead::TakeIf(std::span<const Box> boxes, Fr
 
 std::optional<ReadAhead::Block> ReadAhead::TakeNow(std::span<const Box> boxes,
                                                    std::optional<std::int64_t> room_bytes,
-                                                   const ReadOptions& options, MonotonicTime now) {
+                                                   const ReadOptions& options,
+                                                   const Testimony& testimony, MonotonicTime now) {
   if (boxes.empty()) return std::nullopt;
   return TakeIf(
-      boxes, NeededBy(options), now, [&](std::int64_t bytes, const KnownArray::Facts& facts) {
+      boxes, NeededBy(options), testimony, now,
+      [&](std::int64_t bytes, const KnownArray::Facts& facts) {
         return room_bytes.value_or(bytes) == bytes &&
                (options.shape_version == 0 || options.shape_version == facts.info.shape_version);
       });
 }
 
-std::optional<ReadAhead::Block> ReadAhead::TakeNextNow(FreshShape shape, MonotonicTime now,
+std::optional<ReadAhead::Block> ReadAhead::TakeNextNow(FreshShape shape, const Testimony& testimony,
+                                                       MonotonicTime now,
                                                        std::span<const Box> boxes,
                                                        std::int64_t* room_bytes) {
-  return TakeIf(boxes, shape, now, [&](std::int64_t bytes, const KnownArray::Facts& /*facts*/) {
-    return room_bytes == nullptr || (*room_bytes -= bytes) >= 0;
-  });
+  return TakeIf(boxes, shape, testimony, now,
+                [&](std::int64_t bytes, const KnownArray::Facts& /*facts*/) {
+                  return room_bytes == nullptr || (*room_bytes -= bytes) >= 0;
+                });
 }
 
 ReadAhead::Ticket ReadAhead::Claim(std::span<const Box> boxes, MonotonicTime now) {
@@ -259,10 +290,13 @@ Task<Result<ReadAhead::Block>> ReadAhead::Take(Client& client, Ticket ticket, Fr
   } else {
     slice.slowest = Tier::kMemory;
   }
+  const auto question =
+      state_->With([&](SliceQueue& /*queue*/) { return QuestionFor(slice, shape); });
+  Testimony testimony;
+  if (question) testimony = co_await client.notaries().Ask(*question);
   const auto facts = reader.array()->facts();
-  // Cells that were the newest at any moment since the read began will do.
   const auto [current, pace] = state_->With([&](SliceQueue& queue) {
-    return std::pair(IsCurrent(slice, *facts, shape, waiting.began), queue.schedule.pace());
+    return std::pair(IsCurrent(slice, *facts, shape, testimony), queue.schedule.pace());
   });
   bool changed = false;
   const bool had_cells = slice.version && slice.arrived.empty();
@@ -309,11 +343,11 @@ Task<Result<std::int64_t>> ReadAhead::Refresh(Client& client, const std::shared_
       .shape_version = shape == FreshShape::kNone ? 0 : facts->info.shape_version,
       .any_steps = shape != FreshShape::kAll};
   SliceBuffer fetched(reader.layout(), {slice});
-  const Status status = co_await fetched.Fetch(client, reader, hint, known, nullptr);
+  const Status status = co_await fetched.Fetch(client, reader, hint, known, /*is_guess=*/false);
   if (status.ok()) co_return fetched.received_bytes();
   if (status.code() != Code::kShapeChanged) co_return status;
   UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));
-  UPWELL_CO_TRY(co_await fetched.Fetch(client, reader, hint, {}, nullptr));
+  UPWELL_CO_TRY(co_await fetched.Fetch(client, reader, hint, {}, /*is_guess=*/false));
   co_return 0;
 }
 
@@ -344,7 +378,7 @@ Task<Result<ReadInfo>> ReadAhead::ReadPlainly(Client& client, std::span<const Bo
   const auto facts = reader.array()->facts();
   std::ignore = state_->InformModel(Now());
   const std::vector<Box> foreseen =
-      reader.Upcoming(boxes.size(), facts->entry.spec.shape, client.view().map()->has_leases());
+      reader.Upcoming(boxes.size(), facts->entry.spec.shape, MayEnclose(client));
   const bool right =
       std::ranges::equal(foreseen, boxes) ||
       (foreseen.size() == 1 && boxes.size() == 1 && IsPartOf(boxes.front(), foreseen.front()) &&

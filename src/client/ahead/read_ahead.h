@@ -14,7 +14,7 @@ namespace upwell {
 // Ends a read with cells that came early. Requires an `out` of their size.
 ReadInfo Deliver(StreamBlock block, std::span<std::byte> out, const ReadOptions& options);
 
-// Thread-safe. Every `now` must be read from the fetcher's clock after the caller's read began.
+// Thread-safe. Every `now` is by the fetcher's clock.
 class ReadAhead {
  public:
   using Block = StreamBlock;
@@ -32,12 +32,16 @@ class ReadAhead {
   ReadAhead& operator=(const ReadAhead&) = delete;
   ~ReadAhead();
 
-  // A read first tries to take its cells now, which needs no I/O and never waits. If that gives
-  // nothing, and so has changed nothing, it claims a ticket and goes on with that on some client.
+  // A read first puts this question, if there is one, and tries to take its cells now with the
+  // `testimony`. That needs no I/O and never waits. If it gives nothing, the read claims a ticket
+  // and goes on with that on some client.
+  std::optional<Question> QuestionFor(std::span<const Box> boxes, FreshShape shape) const;
+  std::optional<Question> QuestionFor(std::span<const Box> boxes, const ReadOptions& options) const;
 
   // These three are for guesses. `room_bytes` is the size of the caller's buffer, if it has one.
   std::optional<Block> TakeNow(std::span<const Box> boxes, std::optional<std::int64_t> room_bytes,
-                               const ReadOptions& options, MonotonicTime now);
+                               const ReadOptions& options, const Testimony& testimony,
+                               MonotonicTime now);
   Ticket Claim(std::span<const Box> boxes, MonotonicTime now);
   Task<Result<ReadInfo>> Read(Client& client, Ticket ticket, std::span<const Box> boxes,
                               std::span<std::byte> out, ReadOptions options);
@@ -46,7 +50,7 @@ class ReadAhead {
   // takes the block with the given `boxes`, or with none the first. The block must fit in
   // `room_bytes`, if given, and takes from that.
   Status Declare(std::span<const Box> boxes, MonotonicTime now, std::size_t boxes_per_block = 1);
-  std::optional<Block> TakeNextNow(FreshShape shape, MonotonicTime now,
+  std::optional<Block> TakeNextNow(FreshShape shape, const Testimony& testimony, MonotonicTime now,
                                    std::span<const Box> boxes = {},
                                    std::int64_t* room_bytes = nullptr);
   // Fails if no box is given and none is left.
@@ -59,10 +63,11 @@ class ReadAhead {
   Task<Result<ReadInfo>> ReadPlainly(Client& client, std::span<const Box> boxes,
                                      std::span<std::byte> out, ReadOptions options);
   template <typename Fits>
-  std::optional<Block> TakeIf(std::span<const Box> boxes, FreshShape shape, MonotonicTime now,
-                              Fits fits);
-  bool IsCurrent(const Slice& slice, const KnownArray::Facts& facts, FreshShape shape,
-                 MonotonicTime now) const;
+  std::optional<Block> TakeIf(std::span<const Box> boxes, FreshShape shape,
+                              const Testimony& testimony, MonotonicTime now, Fits fits);
+  std::optional<Question> QuestionFor(const Slice& slice, FreshShape shape) const;
+  bool IsCurrent(Slice& slice, const KnownArray::Facts& facts, FreshShape shape,
+                 const Testimony& testimony) const;
   Task<Result<std::int64_t>> Refresh(Client& client, const std::shared_ptr<Slice>& slice,
                                      const Hint& hint, FreshShape shape);
   void Score(std::optional<GuessRecord::Evidence> evidence, bool right) const;

@@ -2,15 +2,15 @@
 
 #include <algorithm>
 
+#include "client/cluster/guesses.h"
+
 namespace upwell {
 namespace {
 
-// A reader that waits for less than one part in this many of its time does not notice.
-constexpr std::int64_t kUnnoticedPart = 2000;
-// One read is kept ready for at most this many leases. If it comes outside them, it asks.
-constexpr std::int64_t kLeasesPerRead = 3;
-// To renew a lease costs far less than another round of fetches.
-constexpr std::int64_t kLeasesPerBatch = 2;
+// A reader whose pace is not known is expected back within this time, and any other may be this
+// late.
+constexpr Duration kUsualAbsence = 1650ms;
+constexpr Duration kBatchTime = 960ms;
 // What a core takes to fetch a byte, and about a hundredth of what a slow network does.
 constexpr Duration kTimePerByte = 1ns;
 constexpr Duration kShortestLookPeriod = 2ms;
@@ -52,65 +52,39 @@ MonotonicTime ReadSchedule::NeededAt(std::size_t place) const {
 MonotonicTime ReadSchedule::FetchAt(std::size_t place, std::int64_t bytes) const {
   if (place > 0) {
     // Fetches that take longer than their size explains are queuing, and more would only add to it.
-    const Duration fetch = std::min(2 * slow_fetch_, slack() / 2 + 100 * bytes * kTimePerByte);
-    const MonotonicTime due = NeededAt(place) - fetch - std::min(slack(), pace().interval);
+    const Duration fetch = std::min(2 * slow_fetch_, kGuessSlack / 2 + 100 * bytes * kTimePerByte);
+    const MonotonicTime due = NeededAt(place) - fetch - std::min(kGuessSlack, pace().interval);
     // A reader that waits comes no nearer to its later reads.
     return reads_under_way_ > 0 && due > last_active_ ? kNever : due;
   }
-  // A slow reader may come at any time over many leases. To fetch for its last chance takes one
-  // round of messages either way, since a reader that comes sooner fetches for itself. So the fetch
-  // is put off for as long as such waits go unnoticed.
-  const MonotonicTime early = NeededAt(0) - 2 * slow_fetch_ - slack();
-  const MonotonicTime late = last_active_ + LongestThink() + slack() / 2 - lease_;
-  if (!pace().known() || late <= early) return early;
-  return early + std::chrono::duration_cast<Duration>((late - early) * UnnoticedShare());
+  return NeededAt(0) - 2 * slow_fetch_ - kGuessSlack;
 }
 
 std::size_t ReadSchedule::Batch(std::int64_t bytes) const {
   const std::int64_t worthwhile = 2 * kRoundCostBytes / std::max<std::int64_t>(bytes, 1);
   if (!pace().known()) return std::max<std::int64_t>(worthwhile, 1);
-  const std::int64_t leased =
-      (kLeasesPerBatch * lease_ - slack()) / pace().interval + ReadsInBurst();
-  return std::max<std::int64_t>(std::min(worthwhile, leased), 1);
-}
-
-MonotonicTime ReadSchedule::RenewAt(MonotonicTime expiry, std::size_t slices,
-                                    MonotonicTime now) const {
-  const MonotonicTime since = reads_under_way_ > 0 ? now : last_active_;
-  // The next pause may be the longest yet, which matters to a reader that would notice.
-  const auto longest =
-      std::chrono::duration_cast<Duration>(LongestThink() * (1 + (1 - UnnoticedShare()) / 8));
-  if (now > since + longest + slack() ||
-      expiry > since + longest * static_cast<std::int64_t>(slices)) {
-    return kNever;
-  }
-  const Duration lead = std::min(slack(), slack() / 4 + 2 * slow_fetch_);
-  const MonotonicTime from = std::max(NeededAt(0), since + longest - kLeasesPerRead * lease_);
-  return std::max(expiry, from) - lead;
+  const std::int64_t soon_read = kBatchTime / pace().interval + ReadsInBurst();
+  return std::max<std::int64_t>(std::min(worthwhile, soon_read), 1);
 }
 
 MonotonicTime ReadSchedule::OverdueAt() const {
-  return reads_under_way_ > 0 ? kNever : last_active_ + LongestThink() + slack();
+  return reads_under_way_ > 0 ? kNever : last_active_ + LongestThink() + kGuessSlack;
 }
 
 MonotonicTime ReadSchedule::GoneAt() const {
   if (reads_under_way_ > 0) return kNever;
   return last_active_ +
-         (pace().known() ? 2 * LongestThink() + kLeasesPerRead * lease_ : PaceMeter::kMaxInterval);
+         (pace().known() ? 2 * LongestThink() + kUsualAbsence : PaceMeter::kMaxInterval);
 }
 
 Duration ReadSchedule::LookPeriod() const {
-  const Duration period = std::min(pace().Earliest(1) / 3, slack());
+  const Duration period = std::min(pace().Earliest(1) / 3, kGuessSlack);
   return period < kShortestLookPeriod || reads_under_way_ > 0 ? Duration{} : period;
-}
-
-double ReadSchedule::UnnoticedShare() const {
-  return std::min(Seconds(pace().interval) / Seconds(slow_fetch_ * kUnnoticedPart + 1ns), 1.0);
 }
 
 // One long pause among many reads says nothing of the next.
 Duration ReadSchedule::LongestThink() const {
-  if (!pace().known()) return kLeasesPerRead * lease_;
+  if (!pace().known()) return kUsualAbsence;
   std::array<Duration, 2> longest{};
   std::ranges::partial_sort_copy(thinks_, longest, std::ranges::greater());
   return longest.at(reads_ > std::ssize(thinks_) / 2 + 2 * ReadsInBurst() ? 1 : 0);

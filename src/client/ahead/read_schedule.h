@@ -12,7 +12,7 @@ namespace upwell {
 // A round of messages costs the two sides about as much as moving this many bytes does.
 inline constexpr std::int64_t kRoundCostBytes = 512 * kKiB;
 
-// Every time follows from the reader's pace, its fetches and the length of a lease. A `place`
+// Every time follows from the reader's pace and its fetches. A `place`
 // counts the reads before the one that is meant. Reads no clock. Not thread-safe.
 class ReadSchedule {
  public:
@@ -22,7 +22,6 @@ class ReadSchedule {
   // The reader has shown that it is about to read, without reading.
   void NoteActivity(MonotonicTime now) { last_active_ = now; }
   void NoteFetch(Duration took);
-  void NoteLease(Duration length) { lease_ = length; }
 
   std::int64_t reads() const { return reads_; }
   int reads_under_way() const { return reads_under_way_; }
@@ -37,11 +36,8 @@ class ReadSchedule {
   // The soonest that the read is likely to begin.
   MonotonicTime NeededAt(std::size_t place) const;
   MonotonicTime FetchAt(std::size_t place, std::int64_t bytes) const;
-  // How many slices of this size to fetch at once: as many as two leases cover, while that saves.
+  // How many slices of this size to fetch at once: a second's worth, while that saves.
   std::size_t Batch(std::int64_t bytes) const;
-  // When to renew a lease that ends at `expiry`, for a reader with this many slices. Never, if they
-  // will have been read by then, or if the reader is overdue at `now`.
-  MonotonicTime RenewAt(MonotonicTime expiry, std::size_t slices, MonotonicTime now) const;
   // After the first, the reader counts as paused, and after the second as gone.
   MonotonicTime OverdueAt() const;
   MonotonicTime GoneAt() const;
@@ -50,10 +46,6 @@ class ReadSchedule {
   Duration LookPeriod() const;
 
  private:
-  // What is allowed for a busy node or thread, as during a step's burst.
-  Duration slack() const { return lease_ / 4; }
-  // How many of its reads could fetch for themselves before the reader noticed, from 0 to 1.
-  double UnnoticedShare() const;
   Duration LongestThink() const;
 
   std::int64_t reads_ = 0;
@@ -62,7 +54,6 @@ class ReadSchedule {
   PaceMeter think_;
   std::array<Duration, PaceMeter::kMemory> thinks_{};
   Duration slow_fetch_{};
-  Duration lease_{};
 };
 
 }  // namespace upwell

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/check.h"
-#include "base/sabotage.h"
 #include "grid/copy.h"
 
 namespace upwell {
@@ -13,17 +12,22 @@ namespace {
 // However small a slice is, a node may have to load whole chunks for it.
 constexpr std::int64_t kMostCreditPerHit = 8;
 
-}  // namespace
-
-bool IsLeased(const Slice& slice, MonotonicTime now) {
-  if (slice.fetching || slice.sessions.empty()) return false;
-  UPWELL_CHECK(slice.version && slice.arrived.empty(), "a slice has a lease but not its cells");
-  const auto leased = [now](const auto& session) { return session->IsLeasedAt(now); };
-  return std::ranges::all_of(slice.sessions, leased);
+StepSpan StepsOf(const Boxes& boxes, const Layout& layout) {
+  StepSpan steps;
+  for (const Box& box : boxes) {
+    if (layout.order_dim < box.rank())
+      steps.Add({box[layout.order_dim].start, box[layout.order_dim].stop});
+  }
+  return steps;
 }
 
+}  // namespace
+
+Slice::Slice(Boxes of, const Layout& layout)
+    : boxes(std::move(of)), bytes(BytesOf(layout, boxes)), steps(StepsOf(boxes, layout)) {}
+
 void SliceQueue::Enter(std::uint64_t this_process) {
-  if (std::exchange(process, this_process) == this_process || Sabotaged("inherit-leases")) return;
+  if (std::exchange(process, this_process) == this_process) return;
   // No slice is destroyed here: the parent's tasks, which never run again, still hold them.
   DropAll();
   spent.clear();

@@ -15,6 +15,7 @@
 #include "client/cluster/client.h"
 #include "client/cluster/pieces.h"
 #include "client/cluster/reader.h"
+#include "client/read/read_buffer.h"
 
 namespace upwell {
 
@@ -23,19 +24,19 @@ using Boxes = absl::InlinedVector<Box, 1>;
 
 // The cells of one read, fetched before it.
 struct Slice {
-  Slice(Boxes of, const Layout& layout) : boxes(std::move(of)), bytes(BytesOf(layout, boxes)) {}
+  Slice(Boxes of, const Layout& layout);
 
   const Boxes boxes;
   const std::int64_t bytes;
+  const StepSpan steps;
 
   // Under the queue's lock.
   bool fetching = false;
   bool claimed = false;
   std::int64_t read_bytes = 0;  // Once it is claimed. Fewer than `bytes` if only a part was read.
   int overtaken = 0;            // How many of a stream's later slices were read before it.
-  // Between them they hold all of its cells, at this breadth of the array. Otherwise it is empty.
-  absl::InlinedVector<std::shared_ptr<Session>, 4> sessions;
-  std::int64_t breadth = 0;
+  bool is_whole = false;        // Whether a guess has brought all of its cells.
+  Attestation attested;         // Has a panel only if that speaks for all of them.
 
   // The fetcher's until `fetching` is false and `claimed` true, and then the reader's.
   std::shared_ptr<std::byte> cells;
@@ -66,7 +67,7 @@ struct SliceQueue {
     Fate fate = Fate::kUnused;
   };
 
-  // Starts over in a forked child, where no fetch will end and no recall will be heard.
+  // Starts over in a forked child, where no fetch will end .
   void Enter(std::uint64_t this_process);
 
   // The slice with these boxes, or with none given the first. Null if there is no such slice.
@@ -116,8 +117,5 @@ struct SliceQueue {
   std::shared_ptr<FetchLoop> loop;
   MonotonicTime loop_looks_at = kNever;
 };
-
-// Whether the slice has arrived, and is known to be the newest at `now`. Requires the queue's lock.
-bool IsLeased(const Slice& slice, MonotonicTime now);
 
 }  // namespace upwell

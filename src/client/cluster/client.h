@@ -14,8 +14,9 @@
 #include "base/semaphore.h"
 #include "base/units.h"
 #include "client/cluster/cluster_view.h"
-#include "client/cluster/sessions.h"
+#include "client/cluster/guesses.h"
 #include "rpc/caller.h"
+#include "rpc/notary_caller.h"
 #include "runtime/runtime.h"
 
 namespace upwell {
@@ -53,8 +54,8 @@ class Client {
 
   Runtime& runtime() { return runtime_; }
   Caller& caller() { return caller_; }
-  Sentries& sentries() { return sentries_; }
-  Sessions& sessions() { return sessions_; }
+  NotaryCaller& notaries() { return notaries_; }
+  Guesses& guesses() { return guesses_; }
   ClusterView& view() { return *view_; }
   const ClientOptions& options() const { return options_; }
   // Bounds the cells that all of this client's writes have copied out for sending.
@@ -128,8 +129,8 @@ class Client {
   const ClientOptions options_;
   const std::uint64_t order_seed_;
   Caller caller_;
-  Sentries sentries_{caller_, *view_, order_seed_};
-  Sessions sessions_{runtime_, caller_, *view_, sentries_};
+  NotaryCaller notaries_{runtime_};
+  Guesses guesses_{runtime_, caller_, *view_};
   Semaphore staging_room_;
   std::optional<Future<Status>> refresh_;  // The round that is under way.
   std::uint64_t rounds_ = 0;

@@ -35,10 +35,7 @@ class ClusterMap {
 
   std::uint64_t version() const { return message_.version(); }
   std::uint64_t cluster_id() const { return message_.cluster_id(); }
-  // Only then do its nodes have pause groups.
-  bool has_leases() const { return std::ranges::any_of(message_.nodes(), &Node::pause_group); }
   ClusterIdentity identity() const { return {cluster_id(), message_.life(), message_.era()}; }
-  bool one_machine() const { return message_.one_machine(); }
   Level level() const { return static_cast<Level>(message_.level()); }
   // Its nodes may be of a release that this one does not run beside.
   bool is_too_old() const { return shard_count() > 0 && level() < kOldestAppendedLevel; }

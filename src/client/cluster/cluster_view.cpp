@@ -57,6 +57,13 @@ void ClusterView::SetSuspect(NodeId node, bool suspect) {
   });
 }
 
+std::shared_ptr<const Panel> ClusterView::NotePanel(std::shared_ptr<const Panel> panel) {
+  return state_.With([&](State& state) {
+    if (!state.panel || state.panel->card.id() != panel->card.id()) state.panel.swap(panel);
+    return state.panel;
+  });
+}
+
 std::shared_ptr<KnownArray> ClusterView::FindArray(ArrayId id) const {
   return state_.With([&](State& state) {
     const auto found = state.arrays.find(id);

@@ -14,6 +14,7 @@
 #include "client/cluster/holders.h"
 #include "client/cluster/known_array.h"
 #include "client/cluster/retry_budget.h"
+#include "rpc/inquiry.h"
 
 namespace upwell {
 
@@ -50,6 +51,13 @@ class ClusterView {
   // The `DigestOfStarts` that some node has lately sent with cells. Zero before the first.
   std::atomic<std::uint64_t>& heard_starts() { return heard_starts_; }
 
+  // The last that a node has given a card for. Null before that.
+  std::shared_ptr<const Panel> panel() const {
+    return state_.With([](const State& state) { return state.panel; });
+  }
+  // Gives the one to use, which may be the same panel as another task has found it.
+  std::shared_ptr<const Panel> NotePanel(std::shared_ptr<const Panel> panel);
+
   // Null unless someone still holds it.
   std::shared_ptr<KnownArray> FindArray(ArrayId id) const;
   // Gives the process's one record of that array, brought up to `entry`.
@@ -70,6 +78,7 @@ class ClusterView {
   struct State {
     std::shared_ptr<const Routes> routes = std::make_shared<Routes>();
     std::map<ArrayId, std::weak_ptr<KnownArray>> arrays;
+    std::shared_ptr<const Panel> panel;
     Version catalog_position{};
     std::size_t sweep_arrays_at = 1;
     std::multiset<std::string> snapshots;

@@ -102,8 +102,7 @@ std::optional<Holders::Choice> Holders::Choose(const ClusterMap& map,
                                                const std::set<NodeId>& avoided,
                                                const Layout& layout, ShardId shard,
                                                const std::optional<ChunkKey>& first,
-                                               bool wants_lease, ReaderId reader,
-                                               MonotonicTime now) const {
+                                               ReaderId reader, MonotonicTime now) const {
   const ChunkKey chunk = first.value_or(ChunkKey{});  // No array has the id zero.
   absl::InlinedVector<NodeId, 4> members;
   for (const ClusterMap::Member& member : map.WriteSet(shard)) {
@@ -113,9 +112,7 @@ std::optional<Holders::Choice> Holders::Choose(const ClusterMap& map,
   return state_.With([&](const State& state) -> std::optional<Choice> {
     Choice choice;
     const bool crowded = first && state.IsCrowded(chunk, reader, now);
-    const std::uint32_t advised =
-        wants_lease && !crowded ? 0
-                                : std::max(state.WidthFor(layout, chunk, now), crowded ? 1U : 0U);
+    const std::uint32_t advised = std::max(state.WidthFor(layout, chunk, now), crowded ? 1U : 0U);
     choice.spread.set_shard(Raw(shard));
     choice.spread.set_width(advised);
     choice.spread.set_crowded(crowded);

@@ -26,12 +26,11 @@ class Holders {
   };
 
   // `avoided` are passed over too. Gives nothing if the holders that it tried all were. Without the
-  // `first` chunk that is wanted of the shard, it chooses among the members. So it does for a
-  // reader who `wants_lease`, unless that is one of a crowd.
+  // `first` chunk that is wanted of the shard, it chooses among the members.
   std::optional<Choice> Choose(const ClusterMap& map, const std::set<NodeId>& avoided,
                                const Layout& layout, ShardId shard,
-                               const std::optional<ChunkKey>& first, bool wants_lease,
-                               ReaderId reader, MonotonicTime now) const;
+                               const std::optional<ChunkKey>& first, ReaderId reader,
+                               MonotonicTime now) const;
   // A crowd's step is dealt out in patches of a few tiles, so that each chunk is copied to few
   // helpers, and yet a small read goes to one or two.
   static ChunkKey PatchOf(const Layout& layout, ChunkKey chunk);

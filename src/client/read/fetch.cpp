@@ -27,9 +27,6 @@ constexpr std::int64_t kChunkDiscount = 16;
 constexpr std::int64_t kLeastPieceCostBytes = 2 * kKiB;
 constexpr std::size_t kLeastScanPieces = 65'536;
 constexpr std::int64_t kLargeReadMessages = 8;
-// A request costs about as much as this many bytes. A crowd gets no leases, so its reads make a
-// request even after a guess, and the guess only pays if it brings more.
-constexpr std::int64_t kRequestBytes = 64 * kKiB;
 constexpr int kPatienceOfGuesses = 4;
 // Its reader may come to wait for a guess, and then tries for itself. But a guess that is only
 // queuing must not be given up soon, since all of its cells would then travel twice.
@@ -99,7 +96,6 @@ class Round {
   Task<bool> Hedge(const Share& late, std::vector<Answered>& answers);
   pb::ReadRequest RequestTo(const Share& share);
   Task<Status> Accept(Share& share, const Reply<pb::ReadResponse>& reply);
-  Task<> ConfirmAnswers();
   Task<Status> Defer(Share& share, Status failure);
 
   Client& client_;
@@ -110,9 +106,7 @@ class Round {
   ReadOptions options_;
   Version at_{};
   Semaphore in_flight_;
-  Confirmation confirmation_{client_.sentries()};
   std::shared_ptr<const ClusterView::Routes> routes_;
-  std::vector<std::pair<Share, Version>> unconfirmed_;
   std::vector<Share> deferred_;
   bool troubled_ = false;  // Some of those need time to pass, or a newer map.
   // Somewhat more than was left when a node said that it was too little. Only if other answers
@@ -129,18 +123,11 @@ Task<Status> Round::Run(std::vector<Share> shares) {
     client_.RecheckSuspects(*routes_);
     std::vector<Share> routed;
     for (const Share& share : shares) UPWELL_CO_TRY(Route(share, routed));
-    if (buffer_.holds != nullptr && buffer_.bytes < kRequestBytes * std::ssize(buffer_.boxes) &&
-        std::ranges::any_of(routed, IsCrowded)) {
-      co_return Status(Code::kUnavailable, "a crowd's small reads gain nothing by guesses");
-    }
     std::vector<NodeId> asked(routed.size());
     std::ranges::transform(routed, asked.begin(), &Share::node);
-    if (first && buffer_.holds == nullptr && at_ == Version{} && !reader_.snapshot())
-      confirmation_.Begin(asked);
     if (first && hint_ != nullptr) TellOwners(client_, reader_, *hint_, std::move(asked));
     UPWELL_CO_TRY(co_await ForEach(routed.size(), kMaxRequests,
                                    [&](std::size_t i) { return Ask(routed[i]); }));
-    if (!unconfirmed_.empty()) co_await ConfirmAnswers();
     shares = std::exchange(deferred_, {});
     if (shares.empty()) co_return version_gone_;
     if (retry_.expired() || retry_.deadline() - Now() < std::exchange(least_time_left_, {})) {
@@ -157,16 +144,14 @@ std::optional<ChunkKey> Round::SpreadableChunk(const PieceRef& piece) const {
   return Cuts(buffer_.layout, buffer_.boxes[piece.box]).ChunkAt(piece.ordinal);
 }
 
-// Only a member is sure to have old cells, or leases those that a guess has. But a crowd must not
-// come back to the members for leases, so it checks its cells with its helpers as it reads them.
+// Only a member is sure to have old cells.
 std::optional<Holders::Choice> Round::Choose(const PieceRef& piece, const Share::History& history) {
   if (!history.direct) {
     const Holders& holders = client_.view().holders();
     const bool spreads = at_ == Version{} && holders.has_advice();
     auto choice =
         holders.Choose(*routes_->map, routes_->suspects, buffer_.layout, piece.shard,
-                       spreads ? SpreadableChunk(piece) : std::nullopt,
-                       history.held && buffer_.holds != nullptr, reader_.id(client_), Now());
+                       spreads ? SpreadableChunk(piece) : std::nullopt, reader_.id(client_), Now());
     if (choice) return choice;
   }
   std::optional<NodeId> node = ChooseNode(*routes_, piece.shard, history.shunned);
@@ -239,7 +224,7 @@ Task<Status> Round::Ask(Share& share) {
   bool overtaken = false;
   Holders& holders = client_.view().holders();
   // A guess has time in hand, and a crowd's helper is mostly waiting for the members.
-  const bool can_wait = buffer_.holds != nullptr || IsCrowded(share);
+  const bool can_wait = buffer_.is_guess || IsCrowded(share);
   const Duration patience = holders.Patience() * (can_wait ? kPatienceOfGuesses : 1);
   const Duration absence = client_.runtime().Absence();
   const auto hopeless = [&]() -> Task<bool> {
@@ -271,7 +256,7 @@ Task<Status> Round::Ask(Share& share) {
   if (response.busy()) {
     retry_.NoteObstacle(Error(Code::kUnavailable,
                               "node {} cannot get the cells from the archive in time", node.id()));
-    if (buffer_.holds != nullptr) co_return retry_.GiveUp("read ahead");
+    if (buffer_.is_guess) co_return retry_.GiveUp("read ahead");
     least_time_left_ = (sent + client_.options().timeout - Now()) * 3 / 2;
     share.history.overdue = true;
     deferred_.push_back(std::move(share));
@@ -291,8 +276,11 @@ Task<Result<Reply<pb::ReadResponse>>> Round::Send(Share& share) {
   pb::ReadRequest request = RequestTo(share);
   const MonotonicTime sent = Now();
   ClusterView& view = client_.view();
-  auto session =
-      buffer_.holds != nullptr ? buffer_.holds->Ask(share.node, node.address(), request) : nullptr;
+  std::shared_ptr<const Panel> panel = buffer_.is_guess ? view.panel() : nullptr;
+  if (buffer_.is_guess) {
+    request.set_known_panel(panel ? panel->card.id() : 0);
+    *request.mutable_use() = client_.guesses().TakeUse(share.node);
+  }
   auto reply = co_await client_.caller().Call<ReadMethod>(node.address(), request, kNever, {},
                                                           nullptr, share.parcel.bytes);
   UPWELL_CO_TRY(reply);
@@ -307,9 +295,17 @@ Task<Result<Reply<pb::ReadResponse>>> Round::Send(Share& share) {
             first != share.parcel.pieces.end() ? SpreadableChunk(*first) : std::nullopt)
       view.holders().NoteAdvice(buffer_.layout, *chunk, advice, reader_.id(client_), Now());
   }
-  if (session && HasCells(response)) {
-    share.history.hold = buffer_.holds->Accept(std::move(session), sent, response);
-    share.history.hold.is_final |= IsCrowded(share);
+  if (response.has_card())
+    panel = view.NotePanel(co_await client_.notaries().Find(response.card()));
+  if (panel && panel->card.id() == response.panel()) {
+    client_.notaries().Retry(panel);
+  } else {
+    panel.reset();
+  }
+  // Cells that are the same at another version keep what was said of them.
+  if (HasCells(response) && (at_ == Version{} || !response.unchanged())) {
+    share.history.attested = {std::move(panel), Version{response.hi()}, response.settled_steps(),
+                              response.breadth()};
   }
   co_return reply;
 }
@@ -346,7 +342,6 @@ pb::ReadRequest Round::RequestTo(const Share& share) {
   request.set_detour(share.detour);
   request.set_was_late(client_.view().holders().WasLate(share.node, Now()));
   request.set_takes_masks(buffer_.projection == nullptr);
-  request.set_has_sentry(!share.history.unconfirmed && client_.sentries().For(share.node));
   request.mutable_spreads()->Assign(share.spreads.begin(), share.spreads.end());
   const Share::History& history = share.history;
   request.set_may_redirect(!history.redirected && !history.direct && !history.held &&
@@ -390,24 +385,8 @@ Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
   client_.view().heard_starts() = response.starts();
   client_.NoteMapVersion(response.map_version());
   retry_.NoteProgress();
-  // A guess's cells are used only under a lease, which has its own word, or once they are checked.
-  if (buffer_.holds == nullptr) confirmation_.Hear(share.node, response);
-  if (buffer_.holds == nullptr && response.unconfirmed_at() != 0) {
-    unconfirmed_.emplace_back(std::move(share), Version{response.unconfirmed_at()});
-  } else {
-    share.history.unconfirmed = false;
-    buffer_.shares.push_back(std::move(share));
-  }
+  buffer_.shares.push_back(std::move(share));
   co_return Status();
-}
-
-// Those that are asked again have their cells, which mostly turn out to be unchanged.
-Task<> Round::ConfirmAnswers() {
-  const Duration patience = client_.view().holders().Patience();
-  for (auto& [share, at] : std::exchange(unconfirmed_, {})) {
-    share.history.unconfirmed = !co_await confirmation_.Confirms(share.node, at, patience);
-    (share.history.unconfirmed ? deferred_ : buffer_.shares).push_back(std::move(share));
-  }
 }
 
 Task<Status> Round::Defer(Share& share, Status failure) {
@@ -505,7 +484,7 @@ pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const Rea
   request.set_reader(Raw(reader.id(client)));
   request.set_scan(buffer.pieces >= kLeastScanPieces);
   request.set_overdue(share.history.overdue);
-  request.set_guess(buffer.holds != nullptr);
+  request.set_guess(buffer.is_guess);
   return request;
 }
 
@@ -527,7 +506,7 @@ Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, con
     if (large) --client.view().large_reads();
   };
   const Duration timeout = client.options().timeout;
-  Retry retry(client, buffer.holds != nullptr ? timeout / kGuessesPerTimeout : timeout);
+  Retry retry(client, buffer.is_guess ? timeout / kGuessesPerTimeout : timeout);
   OneRun run(client.view());
   UPWELL_CO_TRY(co_await AskAtOneVersion(client, reader, buffer, hint, options, retry));
   for (Retry restarts(client); !HasOneDigest(buffer) && !run.Gave(buffer);) {

@@ -7,11 +7,19 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "client/cluster/sessions.h"
 #include "client/read/projection.h"
 #include "forecast/tier.h"
+#include "rpc/inquiry.h"
 
 namespace upwell {
+
+// What a node's answer to a guess says of the notaries. See `pb::ReadResponse`.
+struct Attestation {
+  std::shared_ptr<const Panel> panel;  // Null if it says nothing.
+  Version version{};
+  std::int64_t settled_steps = 0;
+  std::int64_t breadth = 0;
+};
 
 // Some pieces that one node sent in one answer, or is to be asked for.
 struct Share {
@@ -23,10 +31,9 @@ struct Share {
     Version hi{};
     std::uint64_t starts = 0;             // As in `ReadResponse`.
     MonotonicTime connected_at = kNever;  // As in `Reply`.
-    GrantedHold hold = {};                // If it was fetched as a guess.
-    bool redirected = false;   // A crowded node has sent it away, which happens only once.
-    bool direct = false;       // Something has failed, so it goes to a member, and the owner first.
-    bool unconfirmed = false;  // No sentry has confirmed its answer, so its node is to check.
+    Attestation attested = {};            // If it was fetched as a guess.
+    bool redirected = false;  // A crowded node has sent it away, which happens only once.
+    bool direct = false;      // Something has failed, so it goes to a member, and the owner first.
     int failures = 0;
     int lacked_weights = 0;
     bool overdue = false;              // A node was too busy for it.
@@ -64,8 +71,7 @@ struct ReadBuffer {
   std::int64_t bytes = 0;
   std::size_t pieces = 0;
   std::vector<Share> shares;
-  Guess* holds = nullptr;  // Null unless it is a guess, which asks its nodes to hold the cells.
-
+  bool is_guess = false;  // Its cells then need not be fresh.
   std::int64_t received_bytes = 0;
   Tier slowest = Tier::kMemory;
   std::int64_t retries = 0;

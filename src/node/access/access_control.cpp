@@ -15,7 +15,7 @@ Task<Result<Account>> AccessControl::FindUser(std::string token) {
   const std::string digest = Sha256(token);
   const UserEntry* entry = log_.state().users.FindByDigest(digest);
   if (entry == nullptr || entry->user.suspended) {
-    UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
+    UPWELL_CO_TRY(co_await barriers_.Pass());
     entry = log_.state().users.FindByDigest(digest);
   }
   if (entry == nullptr) co_return Status(Code::kNotFound, "no user has that token");

@@ -4,11 +4,11 @@
 #include <string>
 
 #include "base/sabotage.h"
-#include "base/scope.h"
 #include "log/users.h"
-#include "node/replica/second_clock.h"
+#include "node/replica/barriers.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
+#include "wire/ahead_methods.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -16,12 +16,9 @@ namespace upwell {
 // By the log's present state. Fails if the account has been revoked.
 Result<Rights> RightsOf(const LogState& state, const Account& account);
 
-// A revocation is acknowledged only when every member has applied it or has lost its lease, so a
-// node that holds a lease, or has just passed a barrier, knows of them all.
 class AccessControl {
  public:
-  AccessControl(const LogView& log, Barriers& barriers, SecondClock& clock)
-      : log_(log), barriers_(barriers), clock_(clock) {}
+  AccessControl(const LogView& log, Barriers& barriers) : log_(log), barriers_(barriers) {}
 
   // For `Server::Options`.
   Task<Result<Account>> FindUser(std::string token);
@@ -41,16 +38,8 @@ class AccessControl {
     const Account& account = call.from->account;
     // The log judges a commit at its own position, and its writer must hear the verdict.
     if constexpr (std::is_same_v<M, CommitMethod>) co_return co_await handler;
-    Status checked;
-    Scope checking;
-    // These hold no data, and are what finds the way round a node that is cut off.
-    if constexpr (!std::is_same_v<M, MapMethod> && !std::is_same_v<M, StatusMethod> &&
-                  !std::is_same_v<M, ConfirmMethod> && !std::is_same_v<M, AlarmMethod>) {
-      const bool trusts = Sabotaged("serve-revoked-user");
-      // A lease needs a second clock, which runs beside the handler. A read has its own.
-      if (!trusts && barriers_.HasLease() && !std::is_same_v<typename M::Request, pb::ReadRequest>)
-        checking.Spawn(Into(clock_.Check(), checked));
-      if (!trusts) UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
+    if constexpr (kNeedsBarrier<M>) {
+      if (!Sabotaged("serve-revoked-user")) UPWELL_CO_TRY(co_await barriers_.Pass());
     }
     Subject subject;
     if constexpr (requires { request.array(); }) subject.array = ArrayId{request.array()};
@@ -61,19 +50,25 @@ class AccessControl {
     if constexpr (std::is_same_v<M, StageMethod>) {
       if (request.has_whole()) co_return answer;
     }
-    co_await checking.Join();
-    UPWELL_CO_TRY(checked);
     // The handler may have waited long, or have found that this node was behind.
     UPWELL_CO_TRY(Check(account, subject));
     co_return answer;
   }
 
  private:
+  template <typename M, typename... Others>
+  static constexpr bool kIsNoneOf = (!std::is_same_v<M, Others> && ...);
+  // To learn of revocations. The first two do so by themselves. The others give no data, and some
+  // are what finds the way round a node that is cut off.
+  template <typename M>
+  static constexpr bool kNeedsBarrier =
+      kIsNoneOf<M, ReadMethod, AwaitStepMethod, MapMethod, StatusMethod, HintMethod,
+                AwaitWritesMethod, ReportUseMethod>;
+
   Task<Status> CheckAfresh(const Account& account, const Subject& subject);
 
   const LogView& log_;
   Barriers& barriers_;
-  SecondClock& clock_;
 };
 
 }  // namespace upwell

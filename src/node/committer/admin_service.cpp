@@ -103,6 +103,7 @@ Task<Status> AdminService::Start(const pb::AdminRequest& request) {
     co_return outcome.status;
   }
   if (request.has_drain()) co_return co_await StartDrain(request);
+  if (request.has_dead()) co_return co_await panel_.DeclareDead(NodeId{request.dead()});
   co_return Status();
 }
 
@@ -128,6 +129,7 @@ Task<Status> AdminService::StartDrain(const pb::AdminRequest& request) {
 
 Task<Result<pb::AdminResponse>> AdminService::Advance(const pb::AdminRequest& request,
                                                       Version ticket) {
+  if (request.has_dead()) co_return Progress(true, 0);
   if (request.has_drain()) co_return co_await AdvanceDrain(NodeId{request.drain()});
   if (request.has_rebalance()) {
     const std::int64_t moving = mover_.ShardsMoving();

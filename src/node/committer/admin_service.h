@@ -3,6 +3,7 @@
 
 #include "base/semaphore.h"
 #include "node/committer/checkpointer.h"
+#include "node/committer/panel_keeper.h"
 #include "node/committer/shard_mover.h"
 #include "node/replica/log_view.h"
 #include "rpc/reply.h"
@@ -13,12 +14,14 @@ namespace upwell {
 class AdminService {
  public:
   AdminService(const LogView& log, const NodeOptions& options, Barriers& barriers,
-               Appender& appender, ShardMover& mover, Checkpointer& checkpointer)
+               Appender& appender, ShardMover& mover, PanelKeeper& panel,
+               Checkpointer& checkpointer)
       : log_(log),
         options_(options),
         barriers_(barriers),
         appender_(appender),
         mover_(mover),
+        panel_(panel),
         checkpointer_(checkpointer) {}
 
   Answered<AdminMethod> Admin(const pb::AdminRequest& request);
@@ -39,6 +42,7 @@ class AdminService {
   Barriers& barriers_;
   Appender& appender_;
   ShardMover& mover_;
+  PanelKeeper& panel_;
   Checkpointer& checkpointer_;
   Semaphore drain_turn_{1};
   std::map<NodeId, Version> emptied_at_;  // When a draining node was first seen with no shard.

@@ -10,6 +10,7 @@
 #include "log/encoding.h"
 #include "log/prepared.h"
 #include "node/access/access_control.h"
+#include "node/committer/old_leases.h"
 #include "placement/lattice.h"
 
 namespace upwell {
@@ -18,7 +19,7 @@ namespace {
 // Unarchived commits may take an eighth of the memory, or this much if that is more.
 constexpr std::int64_t kLeastUnarchivedBytes = 3 * kMiB;
 constexpr std::size_t kMaxReaderChangeBytes = 4 * kMaxNameBytes;
-// What an edit costs besides its bytes: every member applies it before it is acknowledged.
+// What an edit costs besides its bytes: every member applies it to its catalog.
 constexpr std::int64_t kEditOverheadBytes = kKiB;
 // A write of cells is charged only for what its description takes beyond this.
 constexpr std::int64_t kFreeWriteBytes = 4 * kKiB;
@@ -210,7 +211,6 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   backlog.AddQueued(queued_bytes);
   absl::Cleanup queued = [&] { backlog.AddQueued(-queued_bytes); };
   if (!repeat) co_await PlaceNewArrays(runtime_, log_.state(), change);
-  const auto before = repeat || !EditsCatalog(request) ? nullptr : log_.state().catalog;
   const Result<Outcome> outcome = repeat ? *decided : co_await appender_.Append(std::move(record));
   std::move(queued).Invoke();
   if (outcome.code() == Code::kOutdated) co_return NotNow(outcome.status().message());
@@ -232,16 +232,8 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   if (!outcome->status.ok())
     co_return Verdict(pb::CommitResponse::VERDICT_REFUSED, outcome->status);
   // Should etcd be put back, this disk must know better, even after a power cut.
-  const Duration patience = options_.failure_timeout / 4;
-  if (!EditsCatalog(request)) {
-    co_await bookmark_.AwaitSynced(patience);
-  } else if (!Sabotaged("skip-settle")) {
-    Scope settling;
-    settling.Spawn(bookmark_.AwaitSynced(patience));
-    settling.Spawn(leases_.AwaitEndedEverywhere(request, outcome->version, before.get()));
-    co_await relay_.AwaitAllMembers(log_.state().last_batch);
-    co_await settling.Join();
-  }
+  co_await bookmark_.AwaitSynced(/*patience=*/options_.failure_timeout / 4);
+  if (EditsCatalog(request)) co_await EndOldLeases(log_, caller_, outcome->version);
   if (log_.state().closed && OnlyRevokes(request))
     UPWELL_CO_TRY(co_await AwaitFlushed(outcome->version));
   pb::CommitResponse response = Verdict(pb::CommitResponse::VERDICT_COMMITTED);

@@ -12,10 +12,8 @@
 #include "node/committer/writer_queue.h"
 #include "node/common/options.h"
 #include "node/common/pacer.h"
-#include "node/lease/reader_leases.h"
 #include "node/replica/log_bookmark.h"
 #include "node/replica/log_view.h"
-#include "node/replica/relay.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "runtime/runtime.h"
@@ -26,19 +24,18 @@ namespace upwell {
 class CommitService {
  public:
   CommitService(const LogView& log, const NodeOptions& options, Runtime& runtime, Pacer& pacer,
-                Barriers& barriers, Relay& relay, Appender& appender, LogBookmark& bookmark,
-                Checkpointer& checkpointer, ReaderLeases& leases, Forwarder& forwarder,
+                Barriers& barriers, Appender& appender, LogBookmark& bookmark,
+                Checkpointer& checkpointer, Caller& caller, Forwarder& forwarder,
                 Counters& counters)
       : log_(log),
         options_(options),
         runtime_(runtime),
         pacer_(pacer),
         barriers_(barriers),
-        relay_(relay),
         appender_(appender),
         bookmark_(bookmark),
         checkpointer_(checkpointer),
-        leases_(leases),
+        caller_(caller),
         forwarder_(forwarder),
         times_(counters, "commit") {}
 
@@ -72,11 +69,10 @@ class CommitService {
   Runtime& runtime_;
   Pacer& pacer_;
   Barriers& barriers_;
-  Relay& relay_;
   Appender& appender_;
   LogBookmark& bookmark_;
   Checkpointer& checkpointer_;
-  ReaderLeases& leases_;
+  Caller& caller_;
   Forwarder& forwarder_;
   Collectives collectives_;
   Histogram times_;

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/sabotage.h"
-#include "log/pause_groups.h"
+#include "node/committer/old_leases.h"
 #include "placement/homes.h"
 #include "placement/moves.h"
 
@@ -40,11 +39,14 @@ ShardMover::ShardMover(const LogView& log, const NodeOptions& options, Counters&
 
 void ShardMover::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
-  if (record.has_gone()) seen_expelled_.erase(MemberId{record.gone()});
-  if (record.has_expel() && applied.outcome.status.ok()) {
-    seen_expelled_.try_emplace(MemberId{record.expel()}, Now());
-    if (log_.self() != MemberId{}) ++expulsions_;
+  const LogState& state = log_.state();
+  if (record.has_gone()) leases_over_.erase(MemberId{record.gone()});
+  if (state.map_version == state.version && LongestOldLease(state) > Duration{}) {
+    for (const auto& [id, member] : state.members) {
+      if (member.expelled_at == state.version) leases_over_[id] = Now() + LongestOldLease(state);
+    }
   }
+  if (record.has_expel() && applied.outcome.status.ok() && log_.self() != MemberId{}) ++expulsions_;
   if (!log_.IsCommitter()) detector_.reset();
 }
 
@@ -92,10 +94,9 @@ std::vector<pb::Record> ShardMover::Plan() {
   }
   for (const auto& [id, member] : state.members) {
     if (state.InGoodStanding(id)) continue;
-    const MonotonicTime seen = seen_expelled_.try_emplace(id, Now()).first->second;
-    if (Now() >= seen + Lease::LongestLife(state.lease()) || Sabotaged("leave-before-lease-ends")) {
+    const MonotonicTime now = Now();
+    if (now >= leases_over_.try_emplace(id, now + LongestOldLease(state)).first->second)
       records.emplace_back().set_gone(Raw(id));
-    }
   }
   if (!records.empty()) return records;
   // Otherwise commits would wait for an election, or all write-back for a pulse.
@@ -113,11 +114,10 @@ std::vector<pb::Record> ShardMover::Plan() {
   if (planned_for_ == std::pair(state.map_version, state.level) && usable == usable_) return {};
   planned_for_ = {state.map_version, state.level};
   usable_ = std::move(usable);
-  if (AwaitsUnguardedLeases()) {
-    planned_for_ = {};
-  } else if (std::optional<pb::Record> turned = PlanOwnersWithArchive()) {
+  if (std::optional<pb::Record> turned = PlanOwnersWithArchive()) {
     return {*std::move(turned)};
-  } else if (auto homes = turned_homes_ ? std::nullopt : PlanNewHomes(usable_)) {
+  }
+  if (auto homes = turned_homes_ ? std::nullopt : PlanNewHomes(usable_)) {
     return {*std::move(homes)};
   }
   for (pb::Move& move : PaceJoins(PlanMoves(state, usable_))) {
@@ -207,17 +207,6 @@ std::vector<pb::Move> ShardMover::PaceJoins(std::vector<pb::Move> moves) {
     if (allowed > 0) next_joins_at_ = Now() + kJoinRoundPause;
   }
   return moves;
-}
-
-// Once a second machine has homes, it may go on without the first. So the leases from before it
-// joined must have run out.
-bool ShardMover::AwaitsUnguardedLeases() {
-  if (NodesOfOutgrownGroup(log_.state()).empty()) {
-    outgrown_at_.reset();
-    return false;
-  }
-  if (!outgrown_at_) outgrown_at_ = Now();
-  return Now() < *outgrown_at_ + Lease::LongestLife(log_.state().lease());
 }
 
 // Homes change when a node arrives, is drained or turns out to share its partner's machine or rack,

@@ -41,7 +41,6 @@ class ShardMover {
   void NoteWhoLacksArchive();
   // Leaves some joins for later, if there are very many unarchived commits.
   std::vector<pb::Move> PaceJoins(std::vector<pb::Move> moves);
-  bool AwaitsUnguardedLeases();
   std::optional<pb::Record> PlanOwnersWithArchive();
   std::optional<pb::Record> PlanNewHomes(const std::set<NodeId>& usable) const;
 
@@ -54,8 +53,7 @@ class ShardMover {
   std::optional<FailureDetector> detector_;
   std::optional<Quarantine> quarantine_;
   // Every node notes this, so that a new committer has already been waiting.
-  std::map<MemberId, MonotonicTime> seen_expelled_;
-  std::optional<MonotonicTime> outgrown_at_;  // When it saw that there is a second machine.
+  std::map<MemberId, MonotonicTime> leases_over_;  // Of expelled members.
   MonotonicTime next_joins_at_ = MonotonicTime::min();
   std::pair<Version, Level> planned_for_{};
   std::set<NodeId> usable_;

@@ -19,12 +19,14 @@
 namespace upwell {
 
 struct NodeOptions {
-  NodeId id{};          // Zero: the log assigns one, and knows the node by its address.
-  std::string listen;   // host:port
-  std::string address;  // Where others reach it.
-  std::string machine;  // Nodes that name the same one fail together. Empty: it has its own.
-  std::string boot_id;  // Its kernel's. Nodes that have the same one pause together.
+  NodeId id{};                // Zero: the log assigns one, and knows the node by its address.
+  std::string listen;         // host:port
+  std::string address;        // Where others reach it.
+  std::string machine;        // Nodes that name the same one fail together. Empty: it has its own.
+  std::string boot_id;        // Its kernel's. Nodes that have the same one pause together.
+  std::string network_stack;  // See `NetworkStackId`.
   std::string rack;
+  bool beside_etcd = false;  // Whether its machine runs a member of etcd.
   // For all but a machine's first node. It registers only once the cluster has formed.
   bool joins_later = false;
   std::int64_t pid = 0;  // These two are only reported.
@@ -47,9 +49,6 @@ struct NodeOptions {
   // These two count only on the node that finds the log empty.
   int founders = 2;  // Shards get their homes once this many nodes have registered.
   int shards = 0;    // Zero: eight for each founder, and at least 64.
-  // Zero: every read takes a barrier, and safety rests on no clock. No node takes a longer lease
-  // than the one that found the log empty. See the setting `lease`.
-  Duration lease{};
 
   Duration failure_timeout = 1s;       // A node that is silent this long is replaced.
   Duration upkeep_period = 1s;         // Paces housekeeping, and the tries after one that failed.

@@ -10,7 +10,7 @@ namespace upwell {
 
 // Tasks run in the order in which they woke, and a step wakes thousands at once. Those that pass
 // here go on only a few at a time, and the node looks at its sockets in between. So a read, a
-// heartbeat or a lease renewal waits for a few writes' work, and not for the whole burst's.
+// heartbeat or a barrier waits for a few writes' work, and not for the whole burst's.
 class Pacer {
  public:
   // First come, first served.

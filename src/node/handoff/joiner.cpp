@@ -1,6 +1,5 @@
 #include "node/handoff/joiner.h"
 
-#include "base/sabotage.h"
 #include "placement/moves.h"
 
 namespace upwell {
@@ -13,16 +12,14 @@ constexpr std::size_t kShardsAtOnce = 4;
 }  // namespace
 
 Joiner::Joiner(const LogView& log, const NodeOptions& options, Appender& appender,
-               MemoryCache& memory, PieceStore& pieces, PeerPieces& peers, Mirror& mirror,
-               ReaderLeases& leases)
+               MemoryCache& memory, PieceStore& pieces, PeerPieces& peers, Mirror& mirror)
     : log_(log),
       options_(options),
       appender_(appender),
       memory_(memory),
       pieces_(pieces),
       peers_(peers),
-      mirror_(mirror),
-      leases_(leases) {}
+      mirror_(mirror) {}
 
 void Joiner::OnRecord(const AppliedRecord& applied) {
   if (applied.record.has_move() && MemberId{applied.record.move().member()} == log_.self()) {
@@ -40,8 +37,7 @@ std::vector<pb::Record> Joiner::MovesFrom(pb::Role from, pb::Role to) const {
   return records;
 }
 
-// Having applied `leaving`, this member answers no more reads of the shard. Its readers must stop
-// too, since writes will no longer pass here.
+// Having applied `leaving`, this member answers no more reads of the shard.
 Task<> Joiner::ConfirmLeaving() {
   for (;;) {
     std::vector<pb::Record> left = MovesFrom(pb::ROLE_LEAVING, pb::ROLE_LEFT);
@@ -49,7 +45,6 @@ Task<> Joiner::ConfirmLeaving() {
       co_await seats_changed_.Wait();
       continue;
     }
-    if (!Sabotaged("leave-under-lease")) co_await leases_.EndUnfounded();
     if (!(co_await appender_.Propose(std::move(left))).ok()) {
       co_await Sleep(options_.upkeep_period / 8);
     }

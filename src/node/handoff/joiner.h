@@ -5,7 +5,6 @@
 
 #include "node/common/options.h"
 #include "node/handoff/mirror.h"
-#include "node/lease/reader_leases.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
 #include "node/write/peer_pieces.h"
@@ -16,7 +15,7 @@ namespace upwell {
 class Joiner {
  public:
   Joiner(const LogView& log, const NodeOptions& options, Appender& appender, MemoryCache& memory,
-         PieceStore& pieces, PeerPieces& peers, Mirror& mirror, ReaderLeases& leases);
+         PieceStore& pieces, PeerPieces& peers, Mirror& mirror);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -35,7 +34,6 @@ class Joiner {
   PieceStore& pieces_;
   PeerPieces& peers_;
   Mirror& mirror_;
-  ReaderLeases& leases_;
   Signal seats_changed_;
 };
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/sabotage.h"
-#include "log/pause_groups.h"
 #include "node/replica/call_committer.h"
 
 namespace upwell {
@@ -22,15 +21,6 @@ bool IsInQuarantine(const LogState& state, MemberId member) {
   return std::ranges::any_of(state.nodes, [member](const auto& node) {
     return node.second.member == member && !node.second.quarantine.empty();
   });
-}
-
-// A machine that was alone when it fell silent may be paused, with leases that no second clock
-// backs.
-bool MayLead(const LogState& state, MemberId self) {
-  const std::set<NodeId> outgrown = NodesOfOutgrownGroup(state);
-  const auto is_of_it = [&](const auto& member) { return outgrown.contains(member.second.node); };
-  return outgrown.contains(state.members.at(self).node) ||
-         std::ranges::none_of(state.members, is_of_it) || Sabotaged("take-over-from-lone-machine");
 }
 
 }  // namespace
@@ -125,13 +115,6 @@ Task<> Election::Stand(bool needs_majority) {
   const MemberId ousted = log_.state().committer;
   if (needs_majority && !co_await HasMajority()) co_return;
   if (log_.state().committer != ousted || !log_.InGoodStanding()) co_return;
-  if (!MayLead(log_.state(), log_.self())) {
-    spdlog::warn(
-        "waiting for the machine that has all the shards; if it is gone for good, see `upwell "
-        "recover`");
-    co_await Sleep(kPatienceAlone * Timeout());
-    co_return;
-  }
   spdlog::info("member {} stands for committer", Raw(log_.self()));
   pb::Record lead;
   lead.set_lead(Raw(log_.self()));

@@ -39,8 +39,7 @@ int DefaultShardCount(std::int64_t nodes) {
 Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
                        GuardedArchive& archive, LogStore& log_store, ExitSignal& exit,
                        Replica& replica, LogBookmark& bookmark, Follower& follower,
-                       Barriers& barriers, Appender& appender, ReaderLeases& leases,
-                       const Election& election)
+                       Appender& appender, Notary& notary, const Election& election)
     : log_(log),
       options_(options),
       runtime_(runtime),
@@ -51,9 +50,8 @@ Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& 
       replica_(replica),
       bookmark_(bookmark),
       follower_(follower),
-      barriers_(barriers),
       appender_(appender),
-      leases_(leases),
+      notary_(notary),
       election_(election) {}
 
 void Membership::OnRecord(const AppliedRecord& applied) {
@@ -110,10 +108,6 @@ Task<Status> Membership::TryOpen() {
   UPWELL_CO_TRY(co_await follower_.DirectBarrier());
   if (!log_.state().founded()) UPWELL_CO_TRY(co_await Found(identity.has_value()));
   UPWELL_CO_TRY(bookmark_.Check());
-  if (options_.lease > log_.state().lease()) {
-    spdlog::warn("`lease` counts only up to the {} s that the cluster was founded with",
-                 Seconds(log_.state().lease()));
-  }
   if (const int shards = log_.state().found.shard_count();
       options_.shards > 0 && options_.shards != shards)
     spdlog::warn("`shards` has no effect, since the cluster was founded with {}", shards);
@@ -182,7 +176,6 @@ Task<Status> Membership::Found(bool directory_is_used) {
   pb::Found* found = record.mutable_found();
   found->set_cluster_id(runtime_.Random());
   found->set_shard_count(options.shards > 0 ? options.shards : DefaultShardCount(options.founders));
-  found->set_lease_ns(options.lease.count());
   found->set_founders(options.founders);
   const auto outcome = co_await appender_.Append(std::move(record));
   if (log_.state().founded()) co_return Status();
@@ -232,8 +225,6 @@ Task<> Membership::Register() {
   });
   if (nonce_ == 0 || nonce_is_spent) nonce_ = runtime_.Random() | 1U;
   std::vector<pb::Record> records;
-  // It has applied its expulsion, so nobody need wait out its lease, once its readers' have ended.
-  if (!Sabotaged("leave-under-lease")) co_await leases_.EndUnfounded();
   if (log_.state().members.contains(log_.self())) records.emplace_back().set_gone(Raw(log_.self()));
   // A node that reaches etcd but not its peers would only be expelled again. Without a committer,
   // nobody could end a quarantine.
@@ -260,6 +251,7 @@ pb::Record Membership::Registration() const {
   if (log_.state().level >= Level::kRelease04 || !empty_disk_ || request->after_recovery())
     request->set_skipped_ids(static_cast<std::uint32_t>(nonce_ >> 32));
   request->set_level(Raw(options_.release.level));
+  if (auto offer = notary_.Offer()) *request->mutable_notary() = *std::move(offer);
   return record;
 }
 
@@ -277,8 +269,8 @@ Task<> Membership::HandOver() {
   std::vector<pb::Record> records(2);
   records[0].set_expel(Raw(log_.self()));
   records[1].set_gone(Raw(log_.self()));
-  barriers_.GiveUpLease();
-  co_await leases_.EndUnfounded();
+  if (log_.state().level >= Level::kRelease05)
+    records.emplace_back().set_notary_ended(notary_.End());
   // Nodes that stop together race for the log. The next start waits for one that stays a member.
   const auto leave = [&]() -> Task<> {
     for (;; co_await Sleep(timeout / 20)) {

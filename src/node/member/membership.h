@@ -4,7 +4,6 @@
 #include "node/archive/guarded_archive.h"
 #include "node/common/exit.h"
 #include "node/common/options.h"
-#include "node/lease/reader_leases.h"
 #include "node/member/election.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_bookmark.h"
@@ -22,8 +21,8 @@ class Membership {
  public:
   Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
              GuardedArchive& archive, LogStore& log_store, ExitSignal& exit, Replica& replica,
-             LogBookmark& bookmark, Follower& follower, Barriers& barriers, Appender& appender,
-             ReaderLeases& leases, const Election& election);
+             LogBookmark& bookmark, Follower& follower, Appender& appender, Notary& notary,
+             const Election& election);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -43,7 +42,7 @@ class Membership {
   bool stopping() const { return stopping_; }
 
  private:
-  // Every lease and commit passes etcd's leader, so a machine in quarantine must not keep it.
+  // Every barrier and commit passes etcd's leader, so a machine in quarantine must not keep it.
   Task<> ShedLeaderInQuarantine();
   Task<Status> TryOpen();
   Task<Status> RecheckLog();
@@ -65,9 +64,8 @@ class Membership {
   Replica& replica_;
   LogBookmark& bookmark_;
   Follower& follower_;
-  Barriers& barriers_;
   Appender& appender_;
-  ReaderLeases& leases_;
+  Notary& notary_;
   const Election& election_;
   bool snapshot_loaded_ = false;
   bool empty_disk_ = false;

@@ -33,6 +33,9 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const
     for (std::string& note : PausedRetention(*log_.state().catalog, rights))
       status.add_advice(std::move(note));
   }
+  if (freshness_.IsUnheard())
+    status.add_advice(
+        "reads are slow, since the notaries do not answer; let UDP reach the nodes' ports");
   for (const ClientLoad& load : usage_.Busiest()) {
     pb::ClientLoad& out = *status.add_loads();
     out.set_user(load.user);
@@ -75,6 +78,7 @@ void StatusService::ReadGauges() {
   counters["disk_used_bytes_now"] = pieces_.journal().used_bytes() + tiers_.disk().used_bytes();
   counters["catalog_bytes_now"] = log_.state().catalog->charge_bytes();
   counters["log_position_now"] = static_cast<std::int64_t>(log_.state().version);
+  counters["notary_now"] = freshness_.Sits() ? 1 : 0;
   counters["level_now"] = Raw(log_.state().level);
   counters["known_level_now"] = Raw(options_.release.level);
   counters["unarchived_commits_now"] = log_.machine().unarchived().size();
@@ -110,6 +114,7 @@ void StatusService::AddProblems(pb::StatusResponse& status, const Rights& rights
     break;
   }
   report("nothing can commit", appender_.trouble());
+  if (log_.IsCommitter()) report("some changes cannot commit", notes_.LastingTrouble());
   report("writers are being slowed", pieces_.Backpressure());
   if (const std::size_t missing = pieces_.missing().size(); missing > 0) {
     status.add_problems(

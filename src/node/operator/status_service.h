@@ -7,6 +7,7 @@
 #include "node/read/layout_advice.h"
 #include "node/read/read_admission.h"
 #include "node/repair/loss_service.h"
+#include "node/replica/freshness.h"
 #include "node/replica/log_view.h"
 #include "node/writeback/archiver.h"
 #include "node/writeback/collector.h"
@@ -26,7 +27,8 @@ class StatusService {
                 const Scrubber& scrubber, const Collector& collector, const PulseKeeper& pulse,
                 const Checkpointer& checkpointer, const LossService& losses,
                 const GuardedArchive& archive, const ReadAdmission& admission, Usage& usage,
-                const LayoutAdvice& advice, const Appender& appender, LogStore& log_store,
+                const LayoutAdvice& advice, const Appender& appender, const Notes& notes,
+                const Freshness& freshness, LogStore& log_store,
                 std::span<const LogMember> log_members)
       : log_(log),
         options_(options),
@@ -47,6 +49,8 @@ class StatusService {
         usage_(usage),
         advice_(advice),
         appender_(appender),
+        notes_(notes),
+        freshness_(freshness),
         log_store_(log_store),
         log_members_(log_members) {}
 
@@ -76,6 +80,8 @@ class StatusService {
   Usage& usage_;
   const LayoutAdvice& advice_;
   const Appender& appender_;
+  const Notes& notes_;
+  const Freshness& freshness_;
   LogStore& log_store_;
   std::span<const LogMember> log_members_;
 };

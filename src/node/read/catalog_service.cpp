@@ -3,7 +3,6 @@
 #include "grid/spec.h"
 #include "log/edits.h"
 #include "log/encoding.h"
-#include "log/pause_groups.h"
 #include "log/references.h"
 #include "node/access/access_control.h"
 
@@ -22,7 +21,7 @@ pb::ClusterMap::NodeState StateOf(const LogState& state, const NodeEntry& node) 
   return node.draining ? pb::ClusterMap::NODE_DRAINING : pb::ClusterMap::NODE_UP;
 }
 
-void EncodeMap(const LogState& state, bool leases, pb::ClusterMap& map) {
+void EncodeMap(const LogState& state, pb::ClusterMap& map) {
   map.set_version(Raw(state.map_version));
   map.set_cluster_id(state.found.cluster_id());
   map.set_life(state.found.life());
@@ -30,8 +29,6 @@ void EncodeMap(const LogState& state, bool leases, pb::ClusterMap& map) {
   map.set_era(state.found.era());
   if (state.committer != MemberId{})
     map.set_committer_node(Raw(state.members.at(state.committer).node));
-  PauseGroups groups = leases ? PauseGroupsOf(state) : PauseGroups();
-  map.set_one_machine(groups.one_machine);
   for (const auto& [id, node] : state.nodes) {
     pb::ClusterMap::Node* out = map.add_nodes();
     out->set_id(Raw(id));
@@ -39,7 +36,6 @@ void EncodeMap(const LogState& state, bool leases, pb::ClusterMap& map) {
     out->set_address(node.registration.address());
     out->set_state(StateOf(state, node));
     out->set_machine(node.registration.machine());
-    out->set_pause_group(groups.numbers[id]);
     out->set_quarantine(node.quarantine);
     out->set_boot_id(node.registration.boot_id());
     out->set_rack(node.registration.rack());
@@ -50,7 +46,7 @@ void EncodeMap(const LogState& state, bool leases, pb::ClusterMap& map) {
     pb::ClusterMap::Shard* out = map.add_shards();
     out->set_lacks_second_machine(state.LacksSecondMachine(shard));
     for (const Seat& seat : shard.write_set) {
-      // Writers need not try it. The log holds back those who must wait for its readers.
+      // Writers need not try it. The log holds back overwrites until it is gone.
       if (state.IsLeftBehind(seat.member)) continue;
       out->add_members(Raw(seat.member));
       out->add_nodes(Raw(seat.node));
@@ -62,8 +58,8 @@ void EncodeMap(const LogState& state, bool leases, pb::ClusterMap& map) {
 }  // namespace
 
 CatalogService::CatalogService(const LogView& log, const NodeOptions& options, Runtime& runtime,
-                               Barriers& barriers, SecondClock& clock)
-    : log_(log), options_(options), runtime_(runtime), barriers_(barriers), clock_(clock) {}
+                               Barriers& barriers, Freshness& freshness)
+    : log_(log), options_(options), runtime_(runtime), barriers_(barriers), freshness_(freshness) {}
 
 void CatalogService::OnRecord() {
   listed_.Expire(Now());
@@ -83,7 +79,7 @@ Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
   answer.message.set_position(Raw(state.version));
   answer.message.set_barrier_wait_ns(barriers_.LatestWait().count());
   if (state.map_version > Version{request.known_version()}) {
-    EncodeMap(state, barriers_.LeaseLength() > Duration{}, *answer.message.mutable_map());
+    EncodeMap(state, *answer.message.mutable_map());
   } else if (!barriers_.ReachesLog()) {
     co_return Error(Code::kUnavailable, "node {} cannot reach the log in etcd", options_.address);
   }
@@ -184,10 +180,8 @@ Answered<AwaitStepMethod> CatalogService::AwaitStep(const pb::AwaitStepRequest& 
   if (request.step() < 0 || request.step() == INT64_MAX) {
     co_return Error(Code::kOutOfRange, "there can be no step {}", request.step());
   }
-  // The client may have opened a new array through a node that is further on than this one.
-  if (!log_.state().catalog->Find(ArrayId{request.array()})) {
-    UPWELL_CO_TRY(co_await barriers_.Pass());
-  }
+  UPWELL_CO_TRY(
+      co_await freshness_.Await(ArrayId{request.array()}, {request.step(), request.step() + 1}));
   co_return co_await Await(request.wait_ms(), [&](const Catalog& catalog) -> Result<bool> {
     const auto array = catalog.Find(ArrayId{request.array()});
     if (!array) return NoSuchArray(ArrayId{request.array()});
@@ -198,6 +192,7 @@ Answered<AwaitStepMethod> CatalogService::AwaitStep(const pb::AwaitStepRequest& 
 Answered<AwaitNameMethod> CatalogService::AwaitName(const pb::AwaitNameRequest& request,
                                                     const Call& call) {
   const std::string& name = request.name();
+  UPWELL_CO_TRY(co_await barriers_.Pass());
   co_return co_await Await(request.wait_ms(), [&](const Catalog& catalog) -> Result<bool> {
     UPWELL_LET(rights, RightsOf(log_.state(), call.from->account));
     if (!rights.MaySee(name)) return rights.CheckRead(name);
@@ -208,18 +203,17 @@ Answered<AwaitNameMethod> CatalogService::AwaitName(const pb::AwaitNameRequest& 
 Answered<AwaitStepMethod> CatalogService::Await(std::int64_t wait_ms,
                                                 std::function<Result<bool>(const Catalog&)> holds) {
   const MonotonicTime deadline = Now() + 1ms * std::clamp<std::int64_t>(wait_ms, 0, kMaxAwaitMs);
-  UPWELL_CO_TRY(co_await clock_.Check());
   Answer<pb::AwaitStepResponse> answer;
-  for (;;) {
-    // Also ends the wait on a node that is cut off, so that the client asks another. A lease does
-    // not show that a step is still missing, since this node may be taken for dead.
-    const bool is_last = Now() >= deadline;
-    auto freshening = is_last ? barriers_.Pass() : barriers_.FreshenCatalog();
-    UPWELL_CO_TRY(co_await freshening);
+  MonotonicTime check_at = std::min(deadline, Now() + options_.upkeep_period);
+  for (bool is_last = false;;) {
     UPWELL_CO_LET(held, holds(*log_.state().catalog));
     answer.message.set_published(held);
     if (held || is_last) co_return answer;
-    co_await catalog_changed_.Wait(std::min(deadline, Now() + options_.upkeep_period));
+    if (Now() < check_at && co_await catalog_changed_.Wait(check_at)) continue;
+    // Also ends the wait on a node that is cut off, so that the client asks another.
+    is_last = Now() >= deadline;
+    UPWELL_CO_TRY(co_await barriers_.Pass());
+    check_at = std::min(deadline, Now() + options_.upkeep_period);
   }
 }
 

@@ -6,7 +6,7 @@
 #include "node/common/options.h"
 #include "node/read/listings.h"
 #include "node/replica/barriers.h"
-#include "node/replica/second_clock.h"
+#include "node/replica/freshness.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "runtime/runtime.h"
@@ -17,7 +17,7 @@ namespace upwell {
 class CatalogService {
  public:
   CatalogService(const LogView& log, const NodeOptions& options, Runtime& runtime,
-                 Barriers& barriers, SecondClock& clock);
+                 Barriers& barriers, Freshness& freshness);
 
   void OnRecord();
 
@@ -31,7 +31,8 @@ class CatalogService {
   static constexpr std::int64_t kLargeListingsAtOnce = 2;
 
   Task<ListingPage> List(ListingJob job);
-  // Answers once `holds` gives true for the catalog, or fails, or the time is up.
+  // Answers once `holds` gives true for the catalog, or fails, or the time is up. Requires that the
+  // catalog has been fresh for `holds` since the request came.
   Answered<AwaitStepMethod> Await(std::int64_t wait_ms,
                                   std::function<Result<bool>(const Catalog&)> holds);
 
@@ -39,7 +40,7 @@ class CatalogService {
   const NodeOptions& options_;
   Runtime& runtime_;
   Barriers& barriers_;
-  SecondClock& clock_;
+  Freshness& freshness_;
   Semaphore large_listings_{kLargeListingsAtOnce};
   ListedCatalogs listed_;
   std::shared_ptr<const Catalog> seen_;

@@ -1,44 +1,39 @@
-// What a member does for guesses beyond reading them: it decides which cells a reader may hold,
-// renews leases, waits for cells that are yet to be written, and counts what was of use.
+// What a node does for guesses beyond reading them: it says what the notaries speak for, waits for
+// cells that are yet to be written, and counts what was of use.
 #pragma once
 
-#include "node/lease/reader_leases.h"
 #include "node/read/image_service.h"
 #include "node/read/read_plan.h"
-#include "node/replica/barriers.h"
+#include "node/replica/notary.h"
 #include "node/write/dirty_chunks.h"
+#include "rpc/call.h"
+#include "wire/ahead_methods.h"
 
 namespace upwell {
 
 class GuessService {
  public:
-  GuessService(const LogView& log, Counters& counters, Barriers& barriers, const DirtyChunks& dirty,
-               Images& images, ImageService& service, ReaderLeases& leases);
+  GuessService(const LogView& log, Counters& counters, const Notary& notary,
+               const DirtyChunks& dirty, ImageService& service);
 
   // Takes in what a guess says of earlier ones, whatever becomes of the guess itself.
-  void Hear(const pb::LeaseRequest& report);
-  // Completes the answer to a guess, which has the plan's cells or says that they are unchanged.
-  Task<> Vouch(const pb::ReadRequest& request, const Call& call, const ReadPlan& plan,
-               Answer<pb::ReadResponse>& answer);
+  void Hear(const pb::GuessUse& use);
 
-  Answered<RenewLeaseMethod> Renew(const pb::ReadRequest& request, const Call& call);
+  // Call in the state of the log in which the guess was planned.
+  void Attest(const pb::ReadRequest& request, pb::ReadResponse& response) const;
+  void CountSent(std::int64_t bytes);
+
+  Answered<ReportUseMethod> ReportUse(const pb::GuessUse& use);
   Answered<AwaitWritesMethod> AwaitWrites(const pb::ReadRequest& request, const Call& call);
 
  private:
-  enum class Written : std::uint8_t { kYes, kNotYet, kIfChunkExists };
-
   // Whether writers seem to have filled all of its chunks.
   bool HasWholeChunks(const ReadPlan& plan) const;
-  Written Judge(const ArrayEntry& array, const Cut& cut) const;
-  Task<std::int64_t> FirstUnwrittenStep(const ReadPlan& plan);
-  std::int64_t FirstUnsettledStep(const ReadPlan& plan) const;
 
   const LogView& log_;
-  Barriers& barriers_;
+  const Notary& notary_;
   const DirtyChunks& dirty_;
-  Images& images_;
   ImageService& service_;
-  ReaderLeases& leases_;
   MonotonicTime next_follower_at_{};
   std::int64_t& sent_bytes_;
   std::int64_t& unused_bytes_;

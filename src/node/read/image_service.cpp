@@ -1,13 +1,6 @@
 #include "node/read/image_service.h"
 
-#include "base/sabotage.h"
-
 namespace upwell {
-
-// Every write that could have committed was staged here first.
-bool ImageService::HasFastPath(const ChunkKey& chunk) const {
-  return (!pieces_.HasIntentOn(chunk) || Sabotaged("ignore-intents")) && barriers_.HasLease();
-}
 
 Status ImageService::CheckServing(const Layout& layout, const ChunkKey& chunk) const {
   const ShardId shard = layout.ShardOf(chunk);

@@ -1,10 +1,9 @@
-// A serving member's duties to readers, near or far: freshness, loads, and telling the policy.
+// A serving member's duties to readers, near or far: loads, and telling the policy.
 #pragma once
 
 #include "node/common/pacer.h"
 #include "node/image/images.h"
 #include "node/read/read_admission.h"
-#include "node/replica/second_clock.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "tiers/memory/prefetcher.h"
@@ -17,17 +16,9 @@ class ImageService {
   // How many chunks one request loads side by side.
   static constexpr std::size_t kLoadsAtOnce = 128;
 
-  ImageService(const LogView& log, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
-               Images& images, Prefetcher& prefetcher)
-      : log_(log),
-        barriers_(barriers),
-        tiers_(tiers),
-        pieces_(pieces),
-        images_(images),
-        prefetcher_(prefetcher) {}
+  ImageService(const LogView& log, TierManager& tiers, Images& images, Prefetcher& prefetcher)
+      : log_(log), tiers_(tiers), images_(images), prefetcher_(prefetcher) {}
 
-  // Whether this node's state of the chunk is fresh without a barrier, if it serves the chunk.
-  bool HasFastPath(const ChunkKey& chunk) const;
   Status CheckServing(const Layout& layout, const ChunkKey& chunk) const;
 
   // `Images::Load` for a waiting reader, with failures that a client can act on.
@@ -47,9 +38,7 @@ class ImageService {
                    std::string hint);
 
   const LogView& log_;
-  Barriers& barriers_;
   TierManager& tiers_;
-  PieceStore& pieces_;
   Images& images_;
   Prefetcher& prefetcher_;
   Pacer load_pacer_;

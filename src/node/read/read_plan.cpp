@@ -84,6 +84,16 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
   return plan;
 }
 
+StepSpan StepsOf(const Layout& layout, const pb::ReadRequest& request) {
+  StepSpan steps;
+  const int first = 3 * layout.order_dim;
+  for (const pb::Selection& selection : request.selections()) {
+    if (first + 1 < selection.box_size())
+      steps.Add({selection.box(first), selection.box(first + 1)});
+  }
+  return steps;
+}
+
 CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan)
     : runtime_(runtime),
       plan_(plan),

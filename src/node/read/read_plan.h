@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "log/step_span.h"
 #include "node/common/selections.h"
 #include "node/image/images.h"
 
@@ -26,6 +27,8 @@ struct ReadPlan {
 };
 
 Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request);
+// Of all its boxes that are well formed.
+StepSpan StepsOf(const Layout& layout, const pb::ReadRequest& request);
 
 // Takes each cut's image as it comes, so that a large read need not hold them all.
 class CellCutter {

@@ -1,7 +1,6 @@
 #include "node/read/read_service.h"
 
 #include "base/sabotage.h"
-#include "log/breadth.h"
 #include "log/membership.h"
 #include "node/archive/archive_names.h"
 
@@ -24,47 +23,29 @@ std::int64_t WaitingBytes(Images& images, const ReadPlan& plan) {
 // known to be unchanged since before its era.
 Version LeastLo(const ReadPlan& plan) { return FirstVersionOfEra(EraOf(plan.moment.at)); }
 
-// New steps and their cells go on at once without a member that is taken for dead. A proxy can make
-// a living one look dead, so a lease does not speak for them.
-bool IsSettled(const LogState& state, const pb::ReadRequest& request, const ReadPlan& plan,
-               LengthLeases& lengths) {
-  const auto array = state.catalog->Find(plan.layout->array);
-  const std::int64_t unsettled = FirstUnleasedStep(*array);
-  const auto is_settled = [&](const Cut& cut) {
-    return cut.box[plan.layout->order_dim].stop <= unsettled;
-  };
-  const bool follows_steps =
-      request.shape_version() != 0 && !request.any_steps() && !LengthLeases::Cover(*array);
-  if (follows_steps) lengths.NoteMiss(*array);
-  return (!follows_steps && std::ranges::all_of(plan.selected.cuts, is_settled)) ||
-         Sabotaged("lease-covers-new-steps");
-}
-
 }  // namespace
 
 ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime& runtime,
-                         Counters& counters, Barriers& barriers, SecondClock& clock,
+                         Counters& counters, Barriers& barriers, Freshness& freshness,
                          MemoryCache& memory, Images& images, ImageService& service,
-                         Spreader& spreader, Voucher& voucher, Copier& copier,
-                         ReadAdmission& admission, GuessService& guesses, Appender& appender)
+                         Spreader& spreader, Copier& copier, ReadAdmission& admission,
+                         GuessService& guesses)
     : log_(log),
       options_(options),
       runtime_(runtime),
       barriers_(barriers),
-      clock_(clock),
+      freshness_(freshness),
       memory_(memory),
       images_(images),
       service_(service),
       spreader_(spreader),
-      voucher_(voucher),
       copier_(copier),
       admission_(admission),
       guesses_(guesses),
-      lengths_(appender),
       requests_(counters["read_requests"]),
       reads_(counters["reads"]),
       reads_by_tier_{&counters["reads_ready"], &counters["reads_disk"], &counters["reads_archive"]},
-      lease_reads_(counters["lease_reads"]),
+      notary_reads_(counters["notary_reads"]),
       barrier_reads_(counters["barrier_reads"]),
       helped_reads_(counters["helped_reads"]),
       waits_(counters, "read_wait") {}
@@ -78,14 +59,12 @@ Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request, const Cal
 
 Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const Call& call) {
   ++requests_;
-  if (request.guess()) guesses_.Hear(request.lease());
+  if (request.guess()) guesses_.Hear(request.use());
   const Semaphore::Permit planning = co_await admission_.AwaitPlanning(request);
-  bool by_lease = false;
-  UPWELL_CO_LET(plan, co_await PlanFreshly(request, call, by_lease));
-  const Version planned_at = log_.state().version;
+  UPWELL_CO_LET(plan, co_await PlanFreshly(request, call));
   UPWELL_CO_LET(has_weights, projector_.Plan(request, plan));
   ReadAnswer answer;
-  clock_.AddWord(request, answer.message);
+  if (request.guess()) guesses_.Attest(request, answer.message);
   answer.message.set_lacks_weights(!has_weights);
   if (!has_weights) co_return answer;
   answer.message.set_map_version(Raw(log_.state().map_version));
@@ -110,60 +89,54 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
     UPWELL_CO_TRY(PlanRead(log_.state(), request));
   }
   if (request.guess()) {
-    co_await guesses_.Vouch(request, call, plan, answer);
+    guesses_.CountSent(answer.message.unchanged() ? 0 : plan.selected.bytes);
   } else if (!answer.message.unchanged()) {
     ++reads_;
     ++*reads_by_tier_.at(answer.message.tier());
   }
-  if (by_lease && !request.guess()) answer.message.set_unconfirmed_at(Raw(planned_at));
   co_return answer;
 }
 
 // A refusal also takes a barrier, since this node may only be behind.
-Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, const Call& call,
-                                                bool& by_lease) {
-  // Old versions never change, but a user's rights do, and a guess renews a lease on other cells.
-  const bool timeless =
-      request.at() != 0 && !request.guess() && call.from->account.grant == Version{};
-  bool checked = false;
-  Version vouched_for{};  // The map that said which chunks are other nodes'.
-  for (bool passed_barrier = Sabotaged("skip-barrier");;) {
-    auto plan = PlanRead(log_.state(), request);
-    Status status = plan.status();
-    bool fresh = plan.ok() && (plan->moment.pinned || request.at() != 0 ||
-                               IsSettled(log_.state(), request, *plan, lengths_));
-    bool helps = false;
-    for (std::size_t i = 0; status.ok() && i < plan->selected.cuts.size(); ++i) {
-      const ChunkKey& chunk = plan->selected.cuts[i].chunk;
-      status = service_.CheckServing(*plan->layout, chunk);
-      if (!status.ok() && request.detour() && !plan->moment.pinned) {
-        helps = true;
-        status = {};
-        fresh = fresh && barriers_.HasLease();
-      } else {
-        fresh = fresh && (request.at() != 0 || plan->moment.pinned || service_.HasFastPath(chunk));
-      }
-    }
-    if (passed_barrier) co_return status.ok() ? std::move(plan) : status;
-    if (status.ok() && fresh) {
-      by_lease = !checked && (helps || !timeless) && !Sabotaged("trust-own-clock");
-      if (by_lease && !(request.has_sentry() && barriers_.HasLease())) {
-        UPWELL_CO_TRY(co_await clock_.Check());
-        checked = true;
-        continue;
-      }
-      if (!helps || vouched_for == log_.state().map_version) {
-        lease_reads_ += timeless ? 0 : 1;
-        co_return plan;
-      }
-      vouched_for = log_.state().map_version;
-      if (co_await voucher_.Freshen(*plan)) continue;
-    }
-    ++barrier_reads_;
-    by_lease = false;
-    UPWELL_CO_TRY(co_await barriers_.Pass());
-    passed_barrier = true;
+Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, const Call& call) {
+  if (Sabotaged("skip-barrier")) co_return PlanHere(request);
+  UPWELL_CO_LET(by, co_await Freshen(request, call));
+  Result<ReadPlan> plan = PlanHere(request);
+  if (plan.ok() || by == Freshness::By::kBarrier) co_return plan;
+  UPWELL_CO_TRY(co_await barriers_.Pass());
+  co_return PlanHere(request);
+}
+
+Task<Result<Freshness::By>> ReadService::Freshen(const pb::ReadRequest& request, const Call& call) {
+  const ArrayId id{request.array()};
+  // Old versions never change, and a guess is checked when it is read. But a user's rights do
+  // change, and a client could skip that check.
+  if (request.at() != 0 || request.guess()) {
+    if (call.from->account.grant == Version{} || Sabotaged("guess-for-revoked-user"))
+      co_return Freshness::By::kNotaries;
+    co_return co_await freshness_.Await(id, StepSpan::Entry());
   }
+  const auto array = log_.state().catalog->Find(id);
+  const bool needs_length =
+      request.shape_version() != 0 && !request.any_steps() && !Sabotaged("notaries-cover-length");
+  Freshness::By by = Freshness::By::kBarrier;
+  if (array && !needs_length && request.snapshot().empty()) {
+    UPWELL_CO_LET(shown, co_await freshness_.Await(id, StepsOf(*array->layout, request)));
+    by = shown;
+  } else {
+    UPWELL_CO_TRY(co_await barriers_.Pass());
+  }
+  ++(by == Freshness::By::kBarrier ? barrier_reads_ : notary_reads_);
+  co_return by;
+}
+
+Result<ReadPlan> ReadService::PlanHere(const pb::ReadRequest& request) const {
+  UPWELL_LET(plan, PlanRead(log_.state(), request));
+  if (!request.detour() || plan.moment.pinned) {
+    for (const Cut& cut : plan.selected.cuts)
+      UPWELL_TRY(service_.CheckServing(*plan.layout, cut.chunk));
+  }
+  return std::move(plan);
 }
 
 Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& plan,

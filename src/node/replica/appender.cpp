@@ -1,5 +1,6 @@
 #include "node/replica/appender.h"
 
+#include <ranges>
 #include <set>
 
 #include "base/check.h"
@@ -30,7 +31,7 @@ Task<Result<Outcome>> Await(Future<Result<Outcome>> outcome) {
 
 Appender::Appender(const LogView& log, const NodeOptions& options, Runtime& runtime,
                    LogStore& log_store, Caller& caller, Replica& replica, Follower& follower,
-                   Barriers& barriers)
+                   Barriers& barriers, Notes& notes)
     : log_(log),
       options_(options),
       runtime_(runtime),
@@ -38,7 +39,8 @@ Appender::Appender(const LogView& log, const NodeOptions& options, Runtime& runt
       caller_(caller),
       replica_(replica),
       follower_(follower),
-      barriers_(barriers) {}
+      barriers_(barriers),
+      notes_(notes) {}
 
 void Appender::OnRecord(const AppliedRecord& applied) {
   if (in_flight_.empty() || applied.batch_nonce != nonce_) return;
@@ -177,11 +179,31 @@ pb::Batch Appender::TakeBatch() {
   return batch;
 }
 
+// The note comes before the append, or one reader could see a write that a later one misses. If it
+// fails, the harmless records go on alone. A note is void once any other record has landed.
+Task<> Appender::NoteOrLeaveOut(pb::Batch& batch) {
+  const LogState& state = log_.state();
+  for (const std::uint64_t end = state.last_batch;
+       state.last_batch == end && !state.panel.seats().empty();) {
+    const Disturbance disturbance = DisturbanceBy(batch, state);
+    if (disturbance.records.empty()) co_return;
+    const Status noted = co_await notes_.Give(disturbance);
+    if (noted.ok() || Sabotaged("append-despite-failed-note")) co_return;
+    for (const int place : disturbance.records | std::views::reverse) {
+      in_flight_[place].Set(Status(Code::kOutdated, noted.message()));
+      in_flight_.erase(in_flight_.begin() + place);
+      batch.mutable_records()->DeleteSubrange(place, 1);
+    }
+  }
+}
+
 // An append whose reply was lost may land at any time. Trying until its number is filled leaves no
 // doubt. If the batch is too large for the store, an empty one fills the number, and this fails.
 // One also takes the place of a batch with a change that has outlived the write window.
 Task<Status> Appender::Write(pb::Batch batch) {
   const std::uint64_t number = log_.state().last_batch + 1;
+  co_await NoteOrLeaveOut(batch);
+  if (batch.records().empty()) co_return Status();
   const MonotonicTime began = Now();
   std::string bytes = batch.SerializeAsString();
   const auto is_late = [this](const pb::Record& record) { return IsLate(record); };

@@ -9,6 +9,7 @@
 #include "node/replica/barriers.h"
 #include "node/replica/call_committer.h"
 #include "node/replica/log_view.h"
+#include "node/replica/notes.h"
 #include "rpc/caller.h"
 #include "rpc/reply.h"
 #include "runtime/log_store.h"
@@ -22,7 +23,7 @@ namespace upwell {
 class Appender {
  public:
   Appender(const LogView& log, const NodeOptions& options, Runtime& runtime, LogStore& log_store,
-           Caller& caller, Replica& replica, Follower& follower, Barriers& barriers);
+           Caller& caller, Replica& replica, Follower& follower, Barriers& barriers, Notes& notes);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -64,6 +65,7 @@ class Appender {
   Future<Result<Outcome>> Enqueue(pb::Record record);
   bool IsLate(const pb::Record& record) const;
   pb::Batch TakeBatch();
+  Task<> NoteOrLeaveOut(pb::Batch& batch);
   Task<Status> Write(pb::Batch batch);
 
   const LogView& log_;
@@ -74,6 +76,7 @@ class Appender {
   Replica& replica_;
   Follower& follower_;
   Barriers& barriers_;
+  Notes& notes_;
   std::deque<Entry> queue_;
   Signal queued_;
   std::function<Version()> due_write_horizon_ = [] { return Version{}; };

@@ -18,14 +18,7 @@ Status OutOfTouch() { return {Code::kUnavailable, "this node cannot reach the lo
 Task<> Barriers::Run() {
   Scope scope;
   scope.Spawn(Serve());
-  co_await RenewLease();
-}
-
-Task<Status> Barriers::FreshenCatalog() { co_return HasLease() ? Status() : co_await Pass(); }
-
-bool Barriers::HasLease() const {
-  return !gave_up_lease_ && log_.InGoodStanding() &&
-         (lease_.HeldAt(Now()) || Sabotaged("ignore-lease-expiry"));
+  co_await PassSteadily();
 }
 
 bool Barriers::ReachesLog() const {
@@ -47,17 +40,10 @@ Task<Status> Barriers::Join(bool lazy) {
   co_return OutOfTouch();
 }
 
-Task<Status> Barriers::AwaitRenewal() {
-  for (const MonotonicTime asked = Now(); renewal_began_ <= asked;) {
-    if (!co_await renewed_.Wait(asked + follower_.Timeout() * 5 / 4)) co_return OutOfTouch();
-  }
-  co_return Status();
-}
-
 Task<> Barriers::Serve() {
   for (;;) {
-    // The steady barriers of the committer and the relays are the ones that lease renewals share.
-    if (!barrier_wanted_) co_await barrier_asked_.Wait(Now() + follower_.RenewalPeriod());
+    // The steady barriers of the committer and the relays are the ones that the others' share.
+    if (!barrier_wanted_) co_await barrier_asked_.Wait(Now() + follower_.SteadyPeriod());
     if (!barrier_wanted_ && !follower_.HasFollowers()) continue;
     barrier_wanted_ = false;
     const Future<Status> barrier = std::exchange(next_barrier_, {});
@@ -76,16 +62,16 @@ Task<> Barriers::Serve() {
   }
 }
 
-Task<> Barriers::RenewLease() {
+Task<> Barriers::PassSteadily() {
   for (;;) {
-    co_await Sleep(follower_.RenewalPeriod());
+    co_await Sleep(follower_.SteadyPeriod());
     if (!follower_.HasFollowers()) (void)co_await PassOne(pb::FollowRequest::WAIT_LAZY_BARRIER);
   }
 }
 
 void Barriers::NoteMovement() {
   if (std::exchange(passed_batch_, log_.state().last_batch) == log_.state().last_batch) return;
-  moved_after_ = std::max(moved_after_, renewal_began_);
+  moved_after_ = std::max(moved_after_, fresh_at_);
   store_is_full_ = false;
 }
 
@@ -123,10 +109,8 @@ Task<Status> Barriers::PassOne(pb::FollowRequest::Wait wait) {
   }
   UPWELL_CO_TRY(status);
   NoteMovement();
-  if (LeaseLength() > Duration{}) lease_.Renew(began, LeaseLength());
-  renewed_at_ = log_.state().version;
-  renewal_began_ = std::max(renewal_began_, began);
-  renewed_.NotifyAll();
+  fresh_at_ = std::max(fresh_at_, began);
+  passed_.NotifyAll();
   last_barrier_ = Now();
   co_return Status();
 }

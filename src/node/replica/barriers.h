@@ -1,10 +1,9 @@
-// Tells a node that its copy of the log is fresh: by a barrier, or by the lease that one earned.
+// Brings a node's copy of the log up to date, by asking where the log ends.
 #pragma once
 
 #include <optional>
 
 #include "base/counters.h"
-#include "log/lease.h"
 #include "node/common/options.h"
 #include "node/replica/follower.h"
 #include "node/replica/log_view.h"
@@ -24,22 +23,10 @@ class Barriers {
   // The same. A lazy caller starts no barrier, and waits for the next that comes anyway.
   Task<Status> Join(bool lazy);
 
-  // The same, by the lease's next renewal. That takes longer, and costs nothing.
-  Task<Status> AwaitRenewal();
-
-  // On success, every edit of the catalog that was acknowledged before the call has been applied:
-  // the committer acknowledges one only when every lease that ignores it has ended.
-  Task<Status> FreshenCatalog();
-
-  // This node's own setting, within what the cluster was founded with, which is all that the others
-  // wait for. Zero if it takes no leases.
-  Duration LeaseLength() const { return std::min(options_.lease, log_.state().lease()); }
-  bool HasLease() const;
-  MonotonicTime LeaseExpiry() const { return lease_.expiry(); }
-  // How far it had applied the log when it last earned a lease.
-  Version renewed_at() const { return renewed_at_; }
-  // For good. A member that does this may log its own departure without waiting.
-  void GiveUpLease() { gave_up_lease_ = true; }
+  // This node has applied every record that was logged before then.
+  MonotonicTime fresh_at() const { return fresh_at_; }
+  // Tells of each barrier that succeeds.
+  Signal& passed() { return passed_; }
   // Whether a barrier has lately succeeded.
   bool ReachesLog() const;
   // How long the last shared barrier took, or the one under way if that is longer.
@@ -47,7 +34,7 @@ class Barriers {
 
  private:
   Task<> Serve();
-  Task<> RenewLease();
+  Task<> PassSteadily();
   Task<Status> PassOne(pb::FollowRequest::Wait wait);
   void NoteMovement();
   Task<Status> ShutOutOldBatch(MonotonicTime began);
@@ -56,14 +43,11 @@ class Barriers {
   const NodeOptions& options_;
   Counters& counters_;
   Follower& follower_;
-  Lease lease_;
-  Version renewed_at_{};
-  MonotonicTime renewal_began_ = MonotonicTime::min();
-  Signal renewed_;
+  MonotonicTime fresh_at_ = MonotonicTime::min();
+  Signal passed_;
   std::uint64_t passed_batch_ = 0;     // The log's end at the last barrier.
   MonotonicTime moved_after_ = Now();  // That batch was stored after this.
   bool store_is_full_ = false;         // Since that batch.
-  bool gave_up_lease_ = false;
   std::optional<MonotonicTime> last_barrier_;
   MonotonicTime shun_peers_until_ = MonotonicTime::min();
   MonotonicTime next_direct_ = MonotonicTime::min();

@@ -16,19 +16,13 @@ constexpr Duration kLongestApplying = 5ms;
 
 }  // namespace
 
-Duration Follower::RenewalPeriod() const {
-  const Duration lease = log_.state().lease();
-  const Duration timeout = options_.failure_timeout;
-  return (lease > 0ns ? std::min(lease, timeout) : timeout) / 8;
-}
-
 // Amid a burst, a relay's followers take the log in a few large helpings, which cost far less than
 // many small ones. No commit waits for them, and a barrier still brings the log at once.
 Duration Follower::PollGap(std::uint64_t records_brought) const {
   const bool relayed = place().relay != MemberId{};
-  if (relayed && records_brought >= kBurstRecords) return RenewalPeriod();
+  if (relayed && records_brought >= kBurstRecords) return SteadyPeriod();
   const std::int64_t pollers = relayed ? options_.limits.direct_followers : place().branches;
-  return std::min<Duration>(kPollGapPerMember * pollers, RenewalPeriod());
+  return std::min<Duration>(kPollGapPerMember * pollers, SteadyPeriod());
 }
 
 Task<> Follower::Run() {
@@ -84,7 +78,7 @@ Task<Status> Follower::Follow(pb::FollowRequest::Wait wait) {
     // that is late would get every member's requests on top.
     if ((co_await Ask(relay, wait, news ? timeout : timeout / 2)).ok()) co_return Status();
     shun_relay_until_ = Now() + options_.failure_timeout;
-    // The lease has little time left, and `Run` may still be waiting for that relay.
+    // It is late already, and `Run` may still be waiting for that relay.
     if (!news) wait = pb::FollowRequest::WAIT_BARRIER;
   }
   co_return co_await Ask(log_.state().committer, wait, news ? timeout : timeout / 3);
@@ -117,7 +111,7 @@ Task<Status> Follower::Ask(MemberId source, pb::FollowRequest::Wait wait, Durati
     co_await Apply(++number, reply.cells.Slice(offset, size));
     offset += size;
   }
-  // A lease renewal brings no batches. They are on their way to `Run`.
+  // A lazy barrier brings no batches. They are on their way to `Run`.
   while (wait == pb::FollowRequest::WAIT_LAZY_BARRIER &&
          log_.state().last_batch < reply.message.end() && co_await log_.NextBatch(deadline)) {
   }

@@ -45,8 +45,8 @@ class Follower {
   // Fills the log's next number with an empty batch, unless another lands first, and applies it.
   Task<Status> FillNextBatch();
 
-  // How often a member renews its lease. It also polls the committer at least that often.
-  Duration RenewalPeriod() const;
+  // How often an idle member passes a barrier. It also polls the committer at least that often.
+  Duration SteadyPeriod() const { return options_.failure_timeout / 8; }
 
   // The failure timeout, as `AdaptiveTimeout` has stretched it.
   Duration Timeout() const { return adaptive_.Timeout(Now()); }

@@ -1,7 +1,5 @@
 #include "node/replica/relay.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/sabotage.h"
 
 namespace upwell {
@@ -51,32 +49,8 @@ Answered<FollowMethod> Relay::Follow(const pb::FollowRequest& request) {
 }
 
 void Relay::NoteProgress(MemberId member, std::uint64_t batch) {
-  const auto& members = log_.state().members;
-  if (members.contains(member)) {
-    if (!log_.IsCommitter()) follower_.PassOnProgress(member, batch);
-    progress_[member] = std::max(progress_[member], batch);
-  }
-  if (progress_.size() > members.size()) {
-    std::erase_if(progress_,
-                  [&members](const auto& entry) { return !members.contains(entry.first); });
-  }
-  if (waiters_ == 0) return;
-  std::uint64_t least = log_.state().last_batch;
-  for (const auto& [id, entry] : members) {
-    if (id != log_.self() && !log_.state().IsLeftBehind(id)) least = std::min(least, progress_[id]);
-    if (least <= applied_by_all_) return;
-  }
-  applied_by_all_ = least;
-  progressed_.NotifyAll();
-}
-
-Task<> Relay::AwaitAllMembers(std::uint64_t batch) {
-  const MonotonicTime leases_over = Now() + Lease::LongestLife(log_.state().lease());
-  ++waiters_;
-  const absl::Cleanup done = [this] { --waiters_; };
-  NoteProgress(log_.self(), log_.state().last_batch);
-  while (applied_by_all_ < batch && co_await progressed_.Wait(leases_over)) {
-  }
+  if (log_.state().members.contains(member) && !log_.IsCommitter())
+    follower_.PassOnProgress(member, batch);
 }
 
 }  // namespace upwell

@@ -30,9 +30,6 @@ class Relay {
 
   Answered<FollowMethod> Follow(const pb::FollowRequest& request);
 
-  // Waits until no member can answer without having applied this batch.
-  Task<> AwaitAllMembers(std::uint64_t batch);
-
  private:
   void NoteProgress(MemberId member, std::uint64_t batch);
 
@@ -43,10 +40,6 @@ class Relay {
   std::function<void(MemberId)> vouch_;
   std::deque<Bytes> recent_;  // The last batches.
   std::int64_t recent_bytes_ = 0;
-  std::map<MemberId, std::uint64_t> progress_;
-  std::uint64_t applied_by_all_ = 0;
-  int waiters_ = 0;
-  Signal progressed_;
 };
 
 }  // namespace upwell

@@ -161,9 +161,6 @@ Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& reque
   if (!staged_at.ok()) held.NoteRefused(from, request.prepared());
   UPWELL_CO_TRY(staged_at);
   if (request.prepared()) held.NotePrepared(IdOf(request), from, stored_bytes, *staged_at);
-  // Before the receipt, and so before the commit: no reader may see the old cells after another has
-  // seen the new.
-  co_await leases_.EndOn(named.cuts);
   staged_bytes_ += named.bytes;
   pb::StageResponse response;
   response.set_watched(*entered != nullptr);

@@ -5,7 +5,6 @@
 #include "node/access/forwarder.h"
 #include "node/access/receipts.h"
 #include "node/common/options.h"
-#include "node/lease/reader_leases.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
 #include "node/write/combiner.h"
@@ -23,7 +22,7 @@ class StageService {
  public:
   StageService(const LogView& log, const NodeOptions& options, Runtime& runtime, Counters& counters,
                Barriers& barriers, MemoryCache& memory, PieceStore& pieces, PeerPieces& peers,
-               WriteRoom& room, ReaderLeases& leases, Forwarder& forwarder)
+               WriteRoom& room, Forwarder& forwarder)
       : log_(log),
         options_(options),
         runtime_(runtime),
@@ -33,7 +32,6 @@ class StageService {
         pieces_(pieces),
         peers_(peers),
         room_(room),
-        leases_(leases),
         grants_(counters),
         combiner_(log, options, runtime, counters, forwarder) {}
 
@@ -70,7 +68,6 @@ class StageService {
   PieceStore& pieces_;
   PeerPieces& peers_;
   WriteRoom& room_;
-  ReaderLeases& leases_;
   Grants grants_;
   Combiner combiner_;
   Receipts receipts_{options_.peer_token};

@@ -98,6 +98,7 @@ void Cluster::Start(Machine& machine) {
   options.listen = options.address = machine.address;
   options.machine = machine.shared_name;
   options.boot_id = machine.boot_id;
+  options.network_stack = machine.host;
   options.rack = machine.rack;
   options.limits.probe_padding_bytes = 2 * kKiB;  // To suit the size of its chunks.
   options.dir = "/" + machine.host;

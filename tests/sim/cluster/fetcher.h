@@ -39,10 +39,16 @@ inline std::unique_ptr<Fetcher> FetcherFor(Client& client) {
   return std::make_unique<SimFetcher>(process);
 }
 
+inline Task<Testimony> AskIfAny(Client& client, std::optional<Question> question) {
+  if (!question) co_return Testimony{};
+  co_return co_await client.notaries().Ask(*question);
+}
+
 // These two go the way of the public `Stream::Next` and `Array::Read`.
 inline Task<Result<StreamBlock>> ReadNext(Client& client, ReadAhead& stream,
                                           FreshShape shape = FreshShape::kNone) {
-  if (auto block = stream.TakeNextNow(shape, Now())) co_return *std::move(block);
+  const Testimony testimony = co_await AskIfAny(client, stream.QuestionFor({}, shape));
+  if (auto block = stream.TakeNextNow(shape, testimony, Now())) co_return *std::move(block);
   auto ticket = stream.ClaimNext(Now());
   UPWELL_CO_TRY(ticket);
   co_return co_await stream.Take(client, *std::move(ticket), shape);
@@ -50,7 +56,8 @@ inline Task<Result<StreamBlock>> ReadNext(Client& client, ReadAhead& stream,
 
 inline Task<Result<ReadInfo>> ReadGuessing(Client& client, ReadAhead& ahead, Box box,
                                            std::span<std::byte> out, ReadOptions options = {}) {
-  if (auto block = ahead.TakeNow({&box, 1}, std::ssize(out), options, Now()))
+  const Testimony testimony = co_await AskIfAny(client, ahead.QuestionFor({&box, 1}, options));
+  if (auto block = ahead.TakeNow({&box, 1}, std::ssize(out), options, testimony, Now()))
     co_return Deliver(*std::move(block), out, options);
   co_return co_await ahead.Read(client, ahead.Claim({&box, 1}, Now()), {&box, 1}, out, options);
 }

@@ -29,7 +29,7 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
       {"lost --accept", &Nemesis::AcceptLosses, Severity::kReckless},
       {"evict", &Nemesis::Evict, Severity::kMild},
       {"isolation", &Nemesis::Isolate, Severity::kMild},
-      {"isolation with a sentry", &Nemesis::IsolateWithSentry},
+      {"isolation with a notary", &Nemesis::IsolateWithNotary},
       {"partition", &Nemesis::Partition},
       {"one-way cut", &Nemesis::CutOneWay},
       {"slow processor", &Nemesis::SlowProcessor, Severity::kMild},
@@ -40,6 +40,7 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
       {"pause that stops a client's clock", &Nemesis::FreezeClient, Severity::kMild},
       {"pause that stops a machine's clock", &Nemesis::FreezeMachine, Severity::kMild},
       {"connection reset", &Nemesis::ResetConnections, Severity::kMild},
+      {"lost datagrams", &Nemesis::LoseDatagrams, Severity::kMild},
       {"bad network", &Nemesis::UpsetNetwork},
       {"failing, full or slow disk", &Nemesis::UpsetDisk, Severity::kMild},
       {"empty, old or truncated disk", &Nemesis::ReplaceDisk, Severity::kMild},
@@ -58,11 +59,11 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
   faults_.push_back(dice_.Pick(all));
   if (dice_.Chance(0.2))
     faults_.push_back({"pause that stops a machine's clock", &Nemesis::FreezeMachine});
-  // Only then can a lease outlast its member's expulsion while two others take writes.
+  // Only then can two nodes be cut off while two others take writes.
   const NodeOptions& node = setup.cluster.node;
-  if (!mild() && node.founders >= 4 && node.lease > node.failure_timeout)
+  if (!mild() && node.founders >= 4 && dice_.Chance(0.3))
     faults_.insert(faults_.end(), 1 + faults_.size() / 2,
-                   {"isolation with a sentry", &Nemesis::IsolateWithSentry});
+                   {"isolation with a notary", &Nemesis::IsolateWithNotary});
   if (setup.disaster == Disaster::kRestore) faults_.push_back({"backup", &Nemesis::BackUp});
   if (reckless()) {
     testbed.witness.data_may_seem_lost = true;
@@ -122,7 +123,7 @@ Machine& Nemesis::ChooseVictim() {
   return *last_victim_;
 }
 
-// On both sides of the lease and the failure timeout.
+// On both sides of the failure timeout.
 Duration Nemesis::FaultLength() {
   return dice_.Between({0s, dice_.OneOf<Duration>({20ms, 1s, 3s, 3s, longest_fault_})});
 }

@@ -75,7 +75,8 @@ class Nemesis {
 
   // In nemesis_devices.cpp.
   Task<> Isolate(Machine& victim);
-  Task<> IsolateWithSentry(Machine& victim);
+  Task<> IsolateWithNotary(Machine& victim);
+  Task<> LoseDatagrams(Machine& victim);
   Task<> Partition(Machine& victim);
   Task<> CutOneWay(Machine& victim);
   Task<> ResetConnections(Machine& victim);

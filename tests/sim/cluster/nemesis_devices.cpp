@@ -79,12 +79,12 @@ Task<> Nemesis::Isolate(Machine& victim) {
   return CutFor(Between(side, Hosts()));
 }
 
-// Only with a reader and that reader's sentry on its side can a node misuse its lease.
-Task<> Nemesis::IsolateWithSentry(Machine& victim) {
-  const std::vector side{victim.host, watchers_.SentryOf(victim)};
+// The two may be most of the panel, and have readers on their side.
+Task<> Nemesis::IsolateWithNotary(Machine& victim) {
+  const std::vector side{victim.host, dice_.Pick(cluster_.machines).host};
   Trace("cuts off {}", side);
   Scope cut;
-  cut.Spawn(CutFor(Between(side, Hosts()), 2 * cluster_.settings().node.lease));
+  cut.Spawn(CutFor(Between(side, Hosts()), 4s));
   while (!co_await cut.Join(Now() + 200ms)) workload_.Burst();
 }
 
@@ -118,6 +118,10 @@ Task<> Nemesis::UpsetNetwork(Machine& /*victim*/) {
   bad.repeat_chance = dice_.OneOf({0.0, 0.05, 0.3});
   bad.reset_chance = dice_.OneOf({0.0, 0.01, 0.1});
   return Override(world_.network().conditions, bad);
+}
+
+Task<> Nemesis::LoseDatagrams(Machine& /*victim*/) {
+  return Override(world_.datagrams().loss_chance, dice_.OneOf({0.05, 0.5, 1.0}));
 }
 
 Task<> Nemesis::UpsetDisk(Machine& victim) {

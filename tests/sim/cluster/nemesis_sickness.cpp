@@ -1,5 +1,4 @@
 // Faults that leave a node alive, but slow or partly out of reach.
-#include "log/lease.h"
 #include "sim/cluster/nemesis.h"
 
 namespace upwell::sim {
@@ -69,19 +68,15 @@ Task<> Nemesis::BlockPort(Machine& victim) {
   co_await CutFor(std::move(links), SicknessLength());
 }
 
-// Under a lease, a paused reader that also misses a message may keep stale cells.
 Task<> Nemesis::FreezeClient(Machine& /*victim*/) {
-  if (!mild() && cluster_.settings().node.lease > 0s) co_return;
   co_await FreezeAll({dice_.Pick(workload_.processes())}, FaultLength());
 }
 
-// Leases cannot bear two machines that are paused within one lease. Without them, any may be.
 Task<> Nemesis::FreezeMachine(Machine& victim) {
-  const Duration lease = cluster_.settings().node.lease;
   if (std::exchange(freezing_, true)) co_return;
   const absl::Cleanup thaw = [this] { freezing_ = false; };
   std::vector<Process*> processes = cluster_.ProcessesBeside(victim);
-  if (!mild() && lease == 0s) {
+  if (!mild()) {
     for (Machine& other : cluster_.machines) {
       if (!dice_.Chance(0.3)) continue;
       for (Process* process : cluster_.ProcessesBeside(other)) {
@@ -90,7 +85,6 @@ Task<> Nemesis::FreezeMachine(Machine& victim) {
     }
   }
   co_await FreezeAll(processes, SicknessLength());
-  co_await Sleep(Lease::LongestLife(lease));
 }
 
 Task<> Nemesis::FreezeAll(std::vector<Process*> processes, Duration length) {

@@ -6,9 +6,8 @@ namespace upwell::sim {
 namespace {
 
 constexpr LongestWaits kFailoverTimes{.read = 2s, .change = 3s};
-constexpr Duration kAdvisedLease = 800ms;
 constexpr double kAttachChance = 0.2;
-// The fastest clock gains 9.9% on the slowest, just within what leases assume.
+// The fastest clock gains 9.9% on the slowest.
 constexpr double kMaxClockDrift = 0.047;
 
 // Small enough that eviction, write-back, garbage collection and trimming all happen in seconds.
@@ -21,7 +20,6 @@ NodeOptions ChooseNodeOptions(Dice& dice) {
           .tokens = {{"", Access::kNode}},  // So that any other token is looked up as a user's.
           .founders = dice.OneOf({2, 3, 3, 4, 5}),
           .shards = dice.OneOf({1, 2, 4, 7}),
-          .lease = dice.OneOf<Duration>({0s, 200ms, 800ms, 0s, 2s}),
           .failure_timeout = dice.OneOf<Duration>({400ms, 1s}),
           .write_window = dice.OneOf<Duration>({2s, 6s}),
           .checkpoint_interval = dice.OneOf<Duration>({300ms, 1s, 4s}),
@@ -117,7 +115,6 @@ Setup ChooseSetup(Dice& dice) {
     node.founders = std::max(node.founders, 3);
     node.memory_bytes = kMiB;
     node.disk_bytes = 16 * kMiB;
-    node.lease = std::min(node.lease, kAdvisedLease);
     node.failure_timeout = shipped.failure_timeout;
     node.write_window = 6s;
     setup.fault_time *= 2;

@@ -35,17 +35,6 @@ void Watchers::LookAround(std::span<Process* const> processes) {
   }
 }
 
-std::string Watchers::SentryOf(const Machine& machine) const {
-  if (!ready_.contains(machine.host)) return "";
-  Client& client = *ready_.at(machine.host).client;
-  const auto map = client.view().map();
-  const auto node = std::ranges::find(map->nodes(), machine.address, &ClusterMap::Node::address);
-  if (node == map->nodes().end()) return "";
-  const std::optional<NodeId> sentry = client.sentries().For(NodeId{node->id()});
-  const std::string address = sentry ? map->Find(*sentry)->address() : "";
-  return address.substr(0, address.find(':'));
-}
-
 Task<> Watchers::Watch() {
   Witness& witness = testbed_.witness;
   Process& self = Process::Current();

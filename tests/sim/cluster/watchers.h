@@ -14,7 +14,7 @@ namespace upwell::sim {
 // that has been left behind, when ordinary clients are stuck or have moved on.
 class Watchers {
  public:
-  // With `hold_cells`, each also keeps some cells under a lease, and looks at those.
+  // With `hold_cells`, each also fetches some cells ahead, and looks at those.
   Watchers(Testbed& testbed, bool hold_cells);
   Watchers(const Watchers&) = delete;
   Watchers& operator=(const Watchers&) = delete;
@@ -25,8 +25,6 @@ class Watchers {
 
   // Those among these processes look at cells all over the arrays, as soon as they run.
   void LookAround(std::span<Process* const> processes);
-  // The host of the sentry that the watcher there would ask about its own node, or else "".
-  std::string SentryOf(const Machine& machine) const;
 
  private:
   Task<> Watch();

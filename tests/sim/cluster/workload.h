@@ -11,7 +11,7 @@
 namespace upwell::sim {
 
 // Clients work in bursts, all at once, so that they race with each other and with the faults, and
-// time still passes for leases and checkpoints.
+// time still passes for timeouts and checkpoints.
 class Workload {
  public:
   // Chooses the clients and their habits, and starts them.

@@ -48,7 +48,6 @@ struct SimNetwork::Stream {
   std::deque<Queued> queued;
   std::deque<InFlight> in_flight;
   std::int64_t unread_bytes = 0;
-  std::int64_t received = 0;
   bool ended = false;    // The sender has closed, or knows that the connection failed.
   bool unheard = false;  // The receiver has closed, and the sender's machine knows.
   Signal changed;
@@ -151,17 +150,6 @@ class SimNetwork::Endpoint final : public Connection {
   Endpoint& operator=(const Endpoint&) = delete;
   ~Endpoint() override { link_->End(side_, /*in_order=*/true); }
 
-  // It sees what a socket would hold: a message that is due, and that nothing holds back.
-  Tripwire SetTripwire() override {
-    return [link = link_, side = side_, before = link_->streams.at(1 - side_).received] {
-      const Stream& in = link->streams.at(1 - side);
-      const Stream& out = link->streams.at(side);
-      if (out.ended || in.received != before) return true;
-      return !in.in_flight.empty() && in.in_flight.front().arrives <= link->world.now() &&
-             !link->IsHeldUp(1 - side);
-    };
-  }
-
   // A message of many packets is arriving for as long as it is on its way.
   PathState Path() const override {
     PathState path;
@@ -226,7 +214,6 @@ class SimNetwork::Endpoint final : public Connection {
 
     InFlight message = std::move(in.in_flight.front());
     in.in_flight.pop_front();
-    ++in.received;
     in.unread_bytes -= message.size_bytes();
     link_->Pump(1 - side_);
     // Not the head's bytes in order, since Protocol Buffers shuffles the entries of a map.

@@ -65,6 +65,10 @@ class SimNetwork {
   // Its receivers wait for messages by its own clock, so they must look again.
   void NoteClockChangeOf(const Process& process);
 
+  // The time that a message loses on the link of `host`, whose queue it joins.
+  Duration Cross(const std::string& host, bool outward, std::int64_t bytes);
+  Firewall FirewallOf(const std::string& host) const;
+
   Conditions conditions;
   std::int64_t sent_bytes = 0;  // Of all messages that have set out.
   std::map<std::string, HostLink> host_links;
@@ -78,11 +82,6 @@ class SimNetwork {
   struct Link;
   class Endpoint;
   class Port;
-
-  // The time that a message loses on the link of `host`, whose queue it joins.
-  Duration Cross(const std::string& host, bool outward, std::int64_t bytes);
-
-  Firewall FirewallOf(const std::string& host) const;
 
   World& world_;
   std::map<std::string, Firewall> firewalls_;

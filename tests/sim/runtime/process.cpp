@@ -85,4 +85,17 @@ Result<std::unique_ptr<Listener>> Process::Listen(const std::string& address) {
   return world_.network().Listen(*this, address);
 }
 
+Task<std::vector<Endpoint>> Process::Locate(std::string address) {
+  co_return std::vector(1, address);
+}
+
+Result<std::unique_ptr<DatagramSocket>> Process::Open(Signal& arrived) {
+  return world_.datagrams().Open(*this, arrived);
+}
+
+Result<std::shared_ptr<void>> Process::Serve(const std::string& address, std::size_t size,
+                                             Responder respond) {
+  return world_.datagrams().Serve(*this, address, size, std::move(respond));
+}
+
 }  // namespace upwell::sim

@@ -12,7 +12,7 @@ namespace upwell::sim {
 class World;
 
 // Made by `World::Start`, and valid as long as the world.
-class Process final : public Runtime, private Network {
+class Process final : public Runtime, private Network, private Datagrams {
  public:
   enum class State : std::uint8_t { kRunning, kPaused, kKilled, kPoweredOff };
 
@@ -53,6 +53,7 @@ class Process final : public Runtime, private Network {
 
   MonotonicTime Now() const override;
   Network& network() override { return *this; }
+  Datagrams& datagrams() override { return *this; }
   std::uint64_t Random() override;
   // Without the slowdown, as for a process that is starved or throttled.
   Duration ProcessorTime() const override { return spent_; }
@@ -62,6 +63,10 @@ class Process final : public Runtime, private Network {
   Task<Result<std::unique_ptr<Connection>>> Dial(std::string address, bool* reached) override;
   Result<std::unique_ptr<Listener>> Listen(const std::string& address) override;
 
+  Task<std::vector<Endpoint>> Locate(std::string address) override;
+  Result<std::unique_ptr<DatagramSocket>> Open(Signal& arrived) override;
+  Result<std::shared_ptr<void>> Serve(const std::string& address, std::size_t size,
+                                      Responder respond) override;
   void End(State state);
 
   World& world_;

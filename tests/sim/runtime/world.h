@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "sim/runtime/datagrams.h"
 #include "sim/runtime/dice.h"
 #include "sim/runtime/network.h"
 #include "sim/runtime/process.h"
@@ -61,6 +62,7 @@ class World {
   Duration now() const { return now_; }
   Dice& dice() { return dice_; }
   SimNetwork& network() { return network_; }
+  SimDatagrams& datagrams() { return datagrams_; }
 
   // A digest of the time of every step, and of every message, so far.
   std::uint64_t fingerprint() const { return fingerprint_; }
@@ -75,6 +77,7 @@ class World {
   int rounds_at_this_instant_ = 0;
   std::uint64_t fingerprint_ = 0;
   std::multimap<Duration, std::function<void()>> events_;
+  SimDatagrams datagrams_{*this};
   SimNetwork network_;
   std::list<Process> processes_;
   std::vector<Process*> living_;

@@ -54,7 +54,7 @@ TEST(World, AFrozenProcessLosesTheTimeAndFindsItsMessagesWaiting) {
     heard = Now();
   };
   guest.Spawn(hear());
-  near->Send("recall", {}, nullptr);
+  near->Send("news", {}, nullptr);
   world.RunFor(1ms);
 
   const MonotonicTime before = guest.Now();

@@ -1,0 +1,75 @@
+#include "api/ask_now.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include "base/check.h"
+#include "client/cluster/guarded.h"
+#include "host/poll_gauge.h"
+#include "host/udp.h"
+
+namespace upwell {
+namespace {
+
+// Less than it may take to get Python's lock back from a busy thread.
+constexpr Duration kLongestWait = 2ms;
+
+// One reader uses it at a time.
+struct Asker {
+  Asker() {
+    UPWELL_CHECK(getentropy(&nonce, sizeof nonce) == 0, "the kernel gave no random bytes");
+  }
+
+  Testimony Ask(const Question& question) {
+    MonotonicTime now = BootTime();
+    const MonotonicTime end = now + kLongestWait;
+    const MonotonicTime polls_until = gauge.Begin(now);
+    Inquiry inquiry(question, socket, ++nonce, now);
+    for (NotaryDatagram answer; !inquiry.done(); now = BootTime()) {
+      const MonotonicTime again = now < end ? inquiry.Send(now) : end;
+      if (socket.Receive(answer.bytes())) {
+        inquiry.Hear(answer, BootTime());
+      } else if (now >= end) {
+        break;
+      } else if (now >= polls_until) {
+        socket.Block(std::min(again, end) - now);
+      }
+    }
+    gauge.End(now);
+    return inquiry.testimony();
+  }
+
+  UdpSocket socket;
+  std::uint64_t nonce = 0;
+  PollGauge gauge;
+};
+
+using IdleAskers = Guarded<std::vector<std::unique_ptr<Asker>>>;
+
+// Never destroyed, since readers run on while the process exits. A forked child must share neither
+// sockets nor nonces with its parent.
+IdleAskers* idle_askers = new IdleAskers();
+[[maybe_unused]] const int kForkHandler =
+    pthread_atfork(nullptr, nullptr, [] { idle_askers = new IdleAskers(); });
+
+}  // namespace
+
+Testimony AskNow(const std::optional<Question>& question) {
+  if (!question || !question->panel->answers() ||
+      question->panel->round_trip.load() > kLongestWait * 3 / 4) {
+    return {};
+  }
+  std::unique_ptr<Asker> asker;
+  idle_askers->With([&](auto& idle) {
+    if (idle.empty()) return;
+    asker = std::move(idle.back());
+    idle.pop_back();
+  });
+  if (!asker) asker = std::make_unique<Asker>();
+  if (!asker->socket.fd().valid()) return {};
+  const Testimony testimony = asker->Ask(*question);
+  idle_askers->With([&](auto& idle) { idle.push_back(std::move(asker)); });
+  return testimony;
+}
+
+}  // namespace upwell

@@ -1,0 +1,30 @@
+#include "client/cluster/guesses.h"
+
+#include "wire/ahead_methods.h"
+
+namespace upwell {
+
+Task<std::shared_ptr<Scope>> Guesses::AwaitTurn(MonotonicTime needed) {
+  const auto hold = [](Semaphore::Permit /*permit*/) -> Task<> { co_await Sleep(kGuessSlack); };
+  auto turn = std::make_shared<Scope>();
+  turn->Spawn(hold(co_await turns_.Acquire(1, needed)));
+  co_return turn;
+}
+
+void Guesses::NoteRead(NodeId node, std::int64_t bytes, bool already_there) {
+  pb::GuessUse& use = untold_[node];
+  use.set_used_bytes(use.used_bytes() + bytes);
+  use.set_reads(use.reads() + 1);
+  use.set_already_there(use.already_there() + (already_there ? 1 : 0));
+}
+
+pb::GuessUse Guesses::TakeUse(NodeId node) { return std::exchange(untold_[node], {}); }
+
+void Guesses::Report(NodeId node) {
+  const pb::GuessUse use = TakeUse(node);
+  const auto map = view_.map();
+  if (const ClusterMap::Node* known = map->Find(node); known != nullptr && use.reads() > 0)
+    caller_.Tell<ReportUseMethod>(known->address(), use);
+}
+
+}  // namespace upwell

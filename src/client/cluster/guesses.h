@@ -1,0 +1,49 @@
+// What all of one client's guesses share: their turns, and what nodes have yet to hear of their
+// use.
+#pragma once
+
+#include <map>
+
+#include "base/scope.h"
+#include "base/semaphore.h"
+#include "client/cluster/cluster_view.h"
+#include "rpc/caller.h"
+#include "wire/messages.pb.h"
+
+namespace upwell {
+
+// What is allowed for a busy node or thread, as during a step's burst.
+inline constexpr Duration kGuessSlack = 140ms;
+
+// Belongs to one runtime.
+class Guesses {
+ public:
+  Guesses(Runtime& runtime, Caller& caller, ClusterView& view)
+      : caller_(caller), view_(view), phase_(runtime.Random()) {}
+
+  // Random, and fixed.
+  std::uint64_t phase() const { return phase_; }
+
+  // A reader's turn to guess, in the order of need. Under overload the queue thus forms here, where
+  // it takes none of the nodes' memory and delays no real read. A turn ends by itself after a
+  // while, so that guesses which wait for an archive or a sick node hold few others up.
+  Task<std::shared_ptr<Scope>> AwaitTurn(MonotonicTime needed);
+
+  // Counts a read that used this many of the node's bytes.
+  void NoteRead(NodeId node, std::int64_t bytes, bool already_there);
+  // Gives what the node has yet to hear of those, for the next guess to carry.
+  pb::GuessUse TakeUse(NodeId node);
+  // Tells the node now, since no further guess may follow.
+  void Report(NodeId node);
+
+ private:
+  static constexpr std::int64_t kTurns = 24;  // With a batch each, they keep a thread busy.
+
+  Caller& caller_;
+  ClusterView& view_;
+  const std::uint64_t phase_;
+  std::map<NodeId, pb::GuessUse> untold_;
+  Semaphore turns_{kTurns};
+};
+
+}  // namespace upwell

@@ -1,0 +1,192 @@
+#include "log/disturbance.h"
+
+#include "base/sabotage.h"
+#include "log/breadth.h"
+#include "log/edits.h"
+#include "log/encoding.h"
+#include "log/machine.h"
+#include "log/prepared.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kMostArrays = 4096;  // More count as every array.
+
+enum class Reach : std::uint8_t {
+  kArrays,  // Any harm shows in the boxes that it writes, or in the entries of the arrays.
+  kEverything,
+};
+
+// These two have no default, so that a new kind does not compile until it is listed.
+Reach ReachOf(const pb::Edit& edit) {
+  using enum pb::Edit::KindCase;
+  switch (edit.kind_case()) {
+    case kCreateArray:
+    case kCreateGroup:
+    case kRemove:
+    case kRename:
+    case kSetAttributes:
+    case kResize:
+    case kDrop:
+    case kPublish:
+    case kUnpublish:
+    case kRetain:
+    case kTake:
+    case kDeclare:
+    case kClearCells:
+    case kAttach:
+    case kExpectShape:
+    case kWatch:
+    case kExpectUnwritten:
+    case kNoteServed:
+    case kAddUser:
+    case kResumeUser:
+    // A snapshot's cells never change.
+    case kTakeSnapshot:
+    case kReleaseSnapshot:
+    case kReleaseSnapshotByName:
+    // A read learns what a second layout covers by a barrier.
+    case kAddLayout:
+    case kRemoveLayout:
+    case kClaimSteps:
+    case kEndClaim:
+    case KIND_NOT_SET:
+      return Reach::kArrays;
+    case kRevokeUser:
+      return Sabotaged("revoke-without-note") ? Reach::kArrays : Reach::kEverything;
+  }
+  return Reach::kEverything;
+}
+
+Reach ReachOf(const pb::Record& record) {
+  using enum pb::Record::KindCase;
+  switch (record.kind_case()) {
+    case kChange:
+      for (const pb::Edit& edit : record.change().edits()) {
+        if (ReachOf(edit) == Reach::kEverything) return Reach::kEverything;
+      }
+      return Reach::kArrays;
+    case kLosses:
+      return record.losses().action() == pb::Losses::NOTE ? Reach::kArrays : Reach::kEverything;
+    case kPanel:
+      return Sabotaged("reseat-without-note") ? Reach::kArrays : Reach::kEverything;
+    case kFound:
+    case kRegisterMember:
+    case kLead:
+    case kMove:
+    case kExpel:
+    case kGone:
+    case kHomes:
+    case kDrain:
+    case kQuarantine:
+    case kNotaryEnded:
+    case kHorizon:
+    case kWriteHorizon:
+    case kCheckpoint:
+    case kArchived:
+    case kRecoverable:
+    case kPulse:
+    case kDamaged:
+    case kLeaseLength:
+    case kClosed:
+    case KIND_NOT_SET:
+      return Reach::kArrays;
+  }
+  return Reach::kEverything;
+}
+
+// `after` is null if the array is gone.
+StepSpan StepsChanged(const ArrayEntry& before, const ArrayEntry* after) {
+  if (after == nullptr || after->spec.name != before.spec.name || after->source != before.source ||
+      BreadthOf(*after) != BreadthOf(before) || SettledSteps(*after) < SettledSteps(before)) {
+    return StepSpan::Whole();
+  }
+  StepSpan steps;
+  const auto add_missing = [&steps](const RangeSet& wanted, const RangeSet& found) {
+    for (const auto& [start, stop] : wanted.runs()) {
+      if (!found.Covers(start, stop)) steps.Add({start, stop});
+    }
+  };
+  if (!Sabotaged("drop-without-note")) add_missing(after->dropped, before.dropped);
+  add_missing(before.published, after->published);
+  return steps;
+}
+
+class Finder {
+ public:
+  explicit Finder(const LogState& state) : state_(state) {}
+
+  void AddRecord(int place, const pb::Record& record) {
+    if (ReachOf(record) == Reach::kEverything) Add(place, kEveryArray, StepSpan::Whole());
+    const pb::Change& change = record.change();
+    if (change.give_up()) return;
+    for (const pb::Edit& edit : change.edits()) {
+      if (edit.has_clear_cells()) AddPart(place, edit.clear_cells());
+    }
+    for (const pb::Part& part : change.parts()) AddPart(place, part);
+    if (change.prepared_ids().empty()) return;
+    const Result<pb::Prepared> prepared = UnpackPrepared(change);
+    if (!prepared.ok()) return;  // The log will refuse it.
+    for (const pb::Change& entry : prepared->entries()) {
+      for (const pb::Part& part : entry.parts()) AddPart(place, part);
+    }
+  }
+
+  // What an edit frees depends on the records before it, so the batch is tried on a copy.
+  void AddEdits(const pb::Batch& batch) {
+    LogMachine trial({.known_level = Level{batch.format()}});
+    trial.Restore(state_);
+    std::shared_ptr<const Catalog> before = state_.catalog;
+    int place = 0;
+    std::ignore = trial.Apply(batch.SerializeAsString(), [&](const AppliedRecord& /*applied*/) {
+      const std::shared_ptr<const Catalog>& after = trial.state().catalog;
+      before->arrays.ForEachNotIn(after->arrays, [&](ArrayId id, const auto& entry) {
+        if (state_.catalog->arrays.contains(id))
+          Add(place, id, StepsChanged(*entry, after->Find(id).get()));
+      });
+      before = after;
+      ++place;
+    });
+  }
+
+  Disturbance Finish() && {
+    if (found_.steps.contains(kEveryArray) || found_.steps.size() > kMostArrays)
+      found_.steps = {{kEveryArray, StepSpan::Whole()}};
+    return std::move(found_);
+  }
+
+ private:
+  // No reader has seen a later state than the one before the batch.
+  void AddPart(int place, const pb::Part& part) {
+    const auto* array = state_.catalog->arrays.Get(ArrayId{part.array()});
+    const Result<Box> box = DecodeBox(part.box());
+    if (array == nullptr || !box.ok() || box->rank() != (*array)->layout->rank) return;
+    const Range& steps = (*box)[(*array)->layout->order_dim];
+    if (!Sabotaged("overwrite-without-note"))
+      Add(place, (*array)->id(), {steps.start, std::min(steps.stop, SettledSteps(**array))});
+  }
+
+  void Add(int place, ArrayId array, StepSpan steps) {
+    if (steps.empty()) return;
+    found_.steps[array].Add(steps);
+    found_.records.insert(place);
+  }
+
+  const LogState& state_;
+  Disturbance found_;
+};
+
+}  // namespace
+
+Disturbance DisturbanceBy(const pb::Batch& batch, const LogState& state) {
+  Finder finder(state);
+  bool edits = false;
+  for (int place = 0; place < batch.records_size(); ++place) {
+    finder.AddRecord(place, batch.records(place));
+    edits = edits || EditsCatalog(batch.records(place).change());
+  }
+  if (edits) finder.AddEdits(batch);
+  return std::move(finder).Finish();
+}
+
+}  // namespace upwell

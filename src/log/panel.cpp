@@ -1,0 +1,29 @@
+#include "log/panel.h"
+
+#include <set>
+
+namespace upwell {
+
+Status SeatPanel(LogState& state, const pb::Panel& panel) {
+  std::set<std::uint64_t> tokens = {0};
+  for (const pb::Notary& seat : panel.seats()) {
+    const auto node = state.nodes.find(NodeId{seat.node()});
+    if (node == state.nodes.end() || !state.InGoodStanding(node->second.member) ||
+        node->second.registration.notary().token() != seat.token() ||
+        !tokens.insert(seat.token()).second) {
+      return {Code::kOutdated, "a notary of the new panel does not run"};
+    }
+  }
+  state.panel = panel;
+  state.panel.set_since(Raw(state.version));
+  return {};
+}
+
+Status EndNotary(LogState& state, std::uint64_t token) {
+  for (pb::Notary& seat : *state.panel.mutable_seats()) {
+    if (seat.token() == token) seat.set_ended(true);
+  }
+  return {};
+}
+
+}  // namespace upwell

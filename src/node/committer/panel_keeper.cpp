@@ -1,0 +1,69 @@
+#include "node/committer/panel_keeper.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "base/status.h"
+#include "placement/seats.h"
+
+namespace upwell {
+namespace {
+
+constexpr int kLooksPerTimeout = 20;
+
+}  // namespace
+
+Task<> PanelKeeper::Run() {
+  const LogState& state = log_.state();
+  const Duration tick = options_.failure_timeout / kLooksPerTimeout;
+  for (Version tended_for{};; co_await log_.NextBatch(Now() + tick)) {
+    while (!log_.IsCommitter() || state.level < Level::kRelease05) co_await log_.NextBatch();
+    const Version changed = std::max(state.map_version, Version{state.panel.since()});
+    if (changed == tended_for && notes_.trouble().ok()) continue;
+    if (co_await Tend()) {
+      tended_for = changed;
+    } else {
+      co_await Sleep(tick);
+    }
+  }
+}
+
+// It tries the notes first, since other records wait while the appender does.
+Task<bool> PanelKeeper::Tend() {
+  if (!notes_.trouble().ok() && !(co_await notes_.Check()).ok()) co_return false;
+  const std::vector<pb::Notary> seats = ChooseNotaries(log_.state());
+  const auto stays = [](const pb::Notary& chosen, const pb::Notary& seated) {
+    return chosen.token() == seated.token() && !seated.ended();
+  };
+  if (std::ranges::equal(seats, log_.state().panel.seats(), stays)) co_return true;
+  pb::Record record;
+  pb::Panel& panel = *record.mutable_panel();
+  panel.mutable_seats()->Assign(seats.begin(), seats.end());
+  panel.set_id(seats.empty() ? 0 : runtime_.Random() | 1U);
+  if (!(co_await notes_.Check()).ok()) co_return false;
+  if (!co_await notes_.AllAnswer(panel) || !log_.IsCommitter()) co_return false;
+  const Result<Outcome> outcome = co_await appender_.Append(std::move(record));
+  if (!outcome.ok() || !outcome->status.ok()) co_return false;
+  spdlog::info("the notaries are now those of nodes [{}]",
+               fmt::join(seats | std::views::transform(&pb::Notary::node), ", "));
+  co_return true;
+}
+
+Task<Status> PanelKeeper::DeclareDead(NodeId id) {
+  const LogState& state = log_.state();
+  const auto seat = std::ranges::find(state.panel.seats(), Raw(id), &pb::Notary::node);
+  if (seat == state.panel.seats().end() || seat->ended()) co_return Status();
+  const NodeEntry& node = state.nodes.at(id);
+  if (state.InGoodStanding(node.member) && node.registration.notary().token() == seat->token()) {
+    co_return Error(Code::kInvalidArgument,
+                    "node {} is not dead, as far as the cluster has noticed; see `upwell status`",
+                    Raw(id));
+  }
+  pb::Record record;
+  record.set_notary_ended(seat->token());
+  co_return (co_await appender_.Append(std::move(record))).status();
+}
+
+}  // namespace upwell

@@ -1,0 +1,117 @@
+#include "node/replica/notary.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/sabotage.h"
+#include "base/status.h"
+#include "log/disturbance.h"
+
+namespace upwell {
+namespace {
+
+// A notary falls silent once its node has been out of touch with the log for this long, which is
+// less than a recovery takes. No note could reach it from a cluster that began anew without it.
+constexpr Duration kLongestOutOfTouch = 5s;
+constexpr std::string_view kNamePrefix = "directory-";
+
+// The name of an empty file, drawn when the directory is first used.
+Task<Result<std::string>> NameOf(Disk& disk, Runtime& runtime) {
+  UPWELL_CO_LET(files, co_await disk.List());
+  for (const FileEntry& file : files) {
+    if (file.name.starts_with(kNamePrefix)) co_return file.name;
+  }
+  const std::string name = fmt::format("{}{:016x}", kNamePrefix, runtime.Random());
+  UPWELL_CO_TRY(co_await disk.Open(name));
+  co_return name;
+}
+
+}  // namespace
+
+Task<> Notary::Open(Disk& disk) {
+  if (options_.release.level < Level::kRelease05) co_return;
+  if (const auto name = co_await NameOf(disk, runtime_); name.ok())
+    locks_.push_back(Checksum(fmt::format("{} {} {}", *name, options_.machine, options_.dir)));
+  if (!options_.network_stack.empty())
+    locks_.push_back(Checksum(fmt::format("{} {}", options_.network_stack, options_.listen)));
+  auto serving = runtime_.datagrams().Serve(options_.listen, sizeof(NotaryDatagram),
+                                            std::bind_front(&Notary::Respond, this));
+  if (serving.ok()) {
+    serving_ = *std::move(serving);
+  } else {
+    spdlog::warn("this node will be no notary: {}", serving.status().message());
+  }
+}
+
+// One that was given up for dead has missed the note of its panel's end, but finds it in the log.
+Task<> Notary::Run() {
+  for (;;) {
+    co_await barriers_.passed().Wait();
+    const std::scoped_lock lock(mutex_);
+    marks_.Raise(kEveryArray, StepSpan::Whole(), Version{log_.state().panel.since()});
+    answers_until_ =
+        barriers_.fresh_at() + std::max(kLongestOutOfTouch, options_.failure_timeout / 2);
+  }
+}
+
+std::optional<pb::Notary> Notary::Offer() const {
+  if (!serving_) return std::nullopt;
+  pb::Notary offer;
+  offer.set_token(token_);
+  offer.mutable_locks()->Assign(locks_.begin(), locks_.end());
+  offer.set_beside_etcd(options_.beside_etcd);
+  return offer;
+}
+
+std::uint64_t Notary::End() {
+  serving_.reset();
+  return token_;
+}
+
+pb::PanelCard Notary::MakeCard() const {
+  const LogState& state = log_.state();
+  pb::PanelCard card;
+  card.set_id(state.panel.id());
+  for (const pb::Notary& notary : state.panel.seats()) {
+    pb::PanelCard::Seat& seat = *card.add_seats();
+    seat.set_token(notary.token());
+    seat.set_address(state.AddressOf(NodeId{notary.node()}));
+  }
+  card.set_key_id(runtime_.Random());
+  card.set_key(keys_.KeyOf(card.key_id()));
+  return card;
+}
+
+// The request names a notary that ran before now. If that held a lock which this process holds, it
+// has ended. An address alone proves nothing: a paused machine may have lost it.
+Answered<NoteMethod> Notary::Note(const pb::NoteRequest& request) {
+  Answer<pb::NoteResponse> answer;
+  if (request.to().token() == token_) {
+    const std::scoped_lock lock(mutex_);
+    for (const pb::NoteRequest::Steps& steps : request.steps())
+      marks_.Raise(ArrayId{steps.array()}, {steps.start(), steps.stop()}, Version{request.mark()});
+  } else if (std::ranges::find_first_of(locks_, request.to().locks()) != locks_.end() ||
+             Sabotaged("succeed-by-address")) {
+    answer.message.set_is_successor(true);
+  } else {
+    co_return Error(Code::kWrongNode, "it was replaced, and what it replaced may still run");
+  }
+  co_return answer;
+}
+
+bool Notary::Respond(std::span<std::byte> bytes, MonotonicTime now) {
+  NotaryDatagram datagram;
+  std::ranges::copy(bytes, datagram.bytes().begin());
+  const std::string key = keys_.KeyOf(datagram.key_id);
+  if (datagram.is_answer() || !datagram.IsSealed(key)) return false;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (now >= answers_until_) return false;
+    datagram.mark = marks_.Highest(datagram.array, datagram.steps);
+  }
+  datagram.token = token_;
+  datagram.Seal(key);
+  std::ranges::copy(datagram.bytes(), bytes.begin());
+  return true;
+}
+
+}  // namespace upwell

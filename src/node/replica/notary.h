@@ -1,0 +1,60 @@
+// This node's notary, which tells readers whether anything has disturbed their cells.
+#pragma once
+
+#include <mutex>
+
+#include "node/common/options.h"
+#include "node/replica/barriers.h"
+#include "node/replica/log_view.h"
+#include "node/replica/marks.h"
+#include "rpc/reply.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+#include "wire/notary_datagram.h"
+#include "wire/notary_messages.pb.h"
+#include "wire/peer_methods.h"
+
+namespace upwell {
+
+using NoteMethod = PeerMethod<270, pb::NoteRequest, pb::NoteResponse>;
+
+// It keeps its marks only in memory, so each start draws a new token. See docs/protocol.md.
+class Notary {
+ public:
+  Notary(const LogView& log, const NodeOptions& options, Runtime& runtime, Barriers& barriers)
+      : log_(log), options_(options), runtime_(runtime), barriers_(barriers) {}
+
+  // Call once the node has its directory and its port, and before it registers.
+  Task<> Open(Disk& disk);
+  Task<> Run();
+
+  // What the node registers. Nothing if it cannot sit on a panel.
+  std::optional<pb::Notary> Offer() const;
+  // It never answers a reader again. Gives its token.
+  std::uint64_t End();
+  std::uint64_t token() const { return token_; }
+
+  // Of the log's present panel, with a new key.
+  pb::PanelCard MakeCard() const;
+
+  Answered<NoteMethod> Note(const pb::NoteRequest& request);
+
+ private:
+  bool Respond(std::span<std::byte> bytes, MonotonicTime now);
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  Barriers& barriers_;
+  const std::uint64_t token_ = runtime_.Random() | 1U;
+  const NotaryKeys keys_{options_.peer_token};
+  std::vector<std::uint64_t> locks_;  // As in `pb::Notary`.
+
+  std::mutex mutex_;  // For the next two.
+  Marks marks_;
+  MonotonicTime answers_until_ = MonotonicTime::min();
+
+  std::shared_ptr<void> serving_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,100 @@
+#include "node/replica/notes.h"
+
+#include <fmt/ranges.h>
+
+#include "base/sabotage.h"
+#include "base/scope.h"
+#include "base/status.h"
+#include "log/panel.h"
+
+namespace upwell {
+
+Task<Status> Notes::Give(const Disturbance& disturbance) {
+  UPWELL_CO_TRY(trouble_);
+  pb::NoteRequest note;
+  note.set_mark(Raw(log_.state().version) + 1);
+  for (const auto& [array, steps] : disturbance.steps) {
+    pb::NoteRequest::Steps& out = *note.add_steps();
+    out.set_array(Raw(array));
+    out.set_start(steps.start);
+    out.set_stop(steps.stop);
+  }
+  ++given_;
+  co_return co_await Deliver(std::move(note));
+}
+
+Task<Status> Notes::Check() { return Deliver({}); }
+
+Task<bool> Notes::AllAnswer(pb::Panel panel) {
+  std::vector<Task<Result<pb::NoteResponse>>> calls;
+  for (const pb::Notary& seat : panel.seats()) calls.push_back(Tell(seat, {}));
+  const auto answers = co_await WhenAll(std::move(calls));
+  co_return std::ranges::all_of(
+      answers, [](const auto& answer) { return answer.ok() && !answer->is_successor(); });
+}
+
+Status Notes::LastingTrouble() const {
+  return Now() > troubled_since_ + follower_.Timeout() ? trouble_ : Status();
+}
+
+// A notary that has ended misleads no reader, so it is as good as one that has the note. But the
+// clone of a machine's disk passes for a successor, so its word counts only once the others have
+// had time to answer.
+Task<Status> Notes::Deliver(pb::NoteRequest note) {
+  const pb::Panel panel = log_.state().panel;
+  int lacking = Sabotaged("note-at-one-notary") ? std::min(panel.seats_size(), 1)
+                                                : NoteQuorum(panel.seats_size());
+  int successors = 0;
+  std::size_t under_way = 0;
+  std::vector<std::uint32_t> unheard;
+  Signal answered;
+  const auto tell = [&](const pb::Notary& seat) -> Task<> {
+    const auto answer = co_await Tell(seat, note);
+    if (!answer.ok()) {
+      unheard.push_back(seat.node());
+    } else if (answer->is_successor()) {
+      ++successors;
+    } else {
+      --lacking;
+    }
+    --under_way;
+    answered.NotifyAll();
+  };
+  Scope calls;
+  for (const pb::Notary& seat : panel.seats()) {
+    if (seat.ended()) {
+      --lacking;
+    } else {
+      ++under_way;
+      calls.Spawn(tell(seat));
+    }
+  }
+  const MonotonicTime had_time = Now() + follower_.Timeout() / 4;
+  while (lacking > 0 && under_way > 0 &&
+         co_await answered.Wait(successors >= lacking ? had_time : kNever)) {
+  }
+  if (successors >= lacking) co_return trouble_ = {};
+
+  if (trouble_.ok()) troubled_since_ = Now();
+  std::ranges::sort(unheard);
+  co_return trouble_ =
+      Error(Code::kUnavailable,
+            "overwrites, drops, deletions and revocations wait, since the notaries of nodes {} "
+            "do not answer. Start them, or if they will never run again, say so with `upwell "
+            "drain --dead {}`",
+            fmt::join(unheard, " and "), fmt::join(unheard, " "));
+}
+
+Task<Result<pb::NoteResponse>> Notes::Tell(pb::Notary seat, pb::NoteRequest note) {
+  *note.mutable_to() = seat;
+  if (seat.token() == own_.token()) {
+    UPWELL_CO_LET(answer, co_await own_.Note(note));
+    co_return answer.message;
+  }
+  const std::string address = log_.state().AddressOf(NodeId{seat.node()});
+  UPWELL_CO_LET(reply,
+                co_await caller_.Call<NoteMethod>(address, note, Now() + follower_.Timeout()));
+  co_return reply.message;
+}
+
+}  // namespace upwell

@@ -1,0 +1,45 @@
+// Has the panel note a batch before it is appended.
+#pragma once
+
+#include "base/counters.h"
+#include "log/disturbance.h"
+#include "node/replica/follower.h"
+#include "node/replica/notary.h"
+#include "rpc/caller.h"
+
+namespace upwell {
+
+class Notes {
+ public:
+  Notes(const LogView& log, Caller& caller, Counters& counters, const Follower& follower,
+        Notary& own)
+      : log_(log), caller_(caller), follower_(follower), own_(own), given_(counters["notes"]) {}
+
+  // For the batch that is to follow the log's present end. On success it may be appended. After a
+  // failure it fails at once, until `Check` has succeeded.
+  Task<Status> Give(const Disturbance& disturbance);
+
+  // Whether a note would reach enough of the log's panel.
+  Task<Status> Check();
+  // Whether all of a future panel answer.
+  Task<bool> AllAnswer(pb::Panel panel);
+
+  // Why the last note or check failed, in words for an operator.
+  const Status& trouble() const { return trouble_; }
+  // The same, once it has lasted for longer than a restart explains.
+  Status LastingTrouble() const;
+
+ private:
+  Task<Status> Deliver(pb::NoteRequest note);
+  Task<Result<pb::NoteResponse>> Tell(pb::Notary seat, pb::NoteRequest note);
+
+  const LogView& log_;
+  Caller& caller_;
+  const Follower& follower_;
+  Notary& own_;
+  std::int64_t& given_;
+  Status trouble_;
+  MonotonicTime troubled_since_;
+};
+
+}  // namespace upwell

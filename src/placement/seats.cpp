@@ -1,0 +1,51 @@
+#include "placement/seats.h"
+
+#include <algorithm>
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kSeats = 3;
+
+bool HasOneMachine(const LogState& state, NodeId any) {
+  return std::ranges::all_of(state.nodes, [&](const auto& node) {
+    return node.second.drained || state.ShareMachine(any, node.first);
+  });
+}
+
+}  // namespace
+
+std::vector<pb::Notary> ChooseNotaries(const LogState& state) {
+  std::vector<const pb::Register*> willing;
+  for (const auto& [id, node] : state.nodes) {
+    if (state.InGoodStanding(node.member) && !node.draining && node.registration.has_notary())
+      willing.push_back(&node.registration);
+  }
+  std::vector<const pb::Register*> chosen;
+  const auto sharing = [&](const pb::Register* node, auto name) {
+    return (node->*name)().empty() ? 0 : std::ranges::count(chosen, (node->*name)(), name);
+  };
+  // On etcd's machines, a failure that takes the panel has stopped all changes anyway.
+  const auto drawbacks = [&](const pb::Register* node) {
+    const bool sits =
+        std::ranges::count(state.panel.seats(), node->notary().token(), &pb::Notary::token) > 0;
+    return std::tuple(sharing(node, &pb::Register::rack), sharing(node, &pb::Register::boot_id),
+                      !node->notary().beside_etcd(), !sits);
+  };
+  while (chosen.size() < kSeats && !willing.empty()) {
+    const NodeId best{chosen.emplace_back(std::ranges::min(willing, {}, drawbacks))->node()};
+    const bool may_share = HasOneMachine(state, best);
+    std::erase_if(willing, [&](const pb::Register* node) {
+      const NodeId id{node->node()};
+      return id == best || (!may_share && state.ShareMachine(id, best));
+    });
+  }
+  if (chosen.size() < 2) return {};
+  std::ranges::sort(chosen, {}, &pb::Register::node);
+  std::vector<pb::Notary> seats;
+  seats.reserve(chosen.size());
+  for (const pb::Register* node : chosen) seats.emplace_back(node->notary()).set_node(node->node());
+  return seats;
+}
+
+}  // namespace upwell

@@ -1,0 +1,52 @@
+#include "rpc/inquiry.h"
+
+#include "base/sabotage.h"
+#include "log/panel.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kLeastResendGap = 1ms;
+
+}  // namespace
+
+bool Testimony::Confirms(std::uint64_t of, Version version, StepSpan wanted) const {
+  return panel != 0 && panel == of && steps.Covers(wanted) &&
+         (mark <= version || Sabotaged("ignore-marks"));
+}
+
+Inquiry::Inquiry(const Question& question, DatagramSocket& socket, std::uint64_t nonce,
+                 MonotonicTime now)
+    : panel_(*question.panel),
+      socket_(socket),
+      began_(now),
+      send_at_(now),
+      asked_{panel_.card.key_id(), nonce, question.array, question.steps},
+      testimony_{.steps = question.steps} {
+  asked_.Seal(panel_.card.key());
+}
+
+MonotonicTime Inquiry::Send(MonotonicTime now) {
+  if (now < send_at_) return send_at_;
+  socket_.Send(panel_.endpoints, asked_.bytes());
+  return send_at_ = now + std::max({kLeastResendGap, 2 * panel_.round_trip.load(), now - began_});
+}
+
+void Inquiry::Hear(const NotaryDatagram& answer, MonotonicTime now) {
+  const pb::PanelCard& card = panel_.card;
+  if (done() || answer.nonce != asked_.nonce || std::ranges::count(heard_, answer.token) > 0 ||
+      std::ranges::count(card.seats(), answer.token, &pb::PanelCard::Seat::token) == 0 ||
+      !answer.IsSealed(card.key())) {
+    return;
+  }
+  heard_.push_back(answer.token);
+  testimony_.mark = std::max(testimony_.mark, answer.mark);
+  if (std::ssize(heard_) < ReadQuorum(card.seats_size()) && !Sabotaged("hear-one-notary")) return;
+  testimony_.panel = card.id();
+  // One that was late because this process was says little of the next.
+  const Duration usual = panel_.round_trip;
+  const Duration took = now - began_ + 1ns;
+  panel_.round_trip = usual == Duration{} ? took : std::min(took, usual + usual / 4);
+}
+
+}  // namespace upwell

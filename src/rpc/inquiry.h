@@ -1,0 +1,67 @@
+// One question to a panel of notaries, and what comes of it. See docs/protocol.md.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <optional>
+
+#include "runtime/datagrams.h"
+#include "wire/notary_datagram.h"
+#include "wire/notary_messages.pb.h"
+
+namespace upwell {
+
+// A panel as one process reaches it. Shared between threads.
+struct Panel {
+  // Whether a quorum answered when it was last asked. If not, no read waits for it.
+  bool answers() const { return round_trip.load() != Duration{}; }
+
+  pb::PanelCard card;
+  std::vector<Endpoint> endpoints;
+  mutable std::atomic<Duration> round_trip{};
+  mutable std::atomic<MonotonicTime> next_trial = MonotonicTime::min();
+};
+
+struct Question {
+  std::shared_ptr<const Panel> panel;
+  ArrayId array{};
+  StepSpan steps = {};
+};
+
+// What a quorum said of one array's steps.
+struct Testimony {
+  // Whether those of the steps that were settled at `version`, when the log named the panel `of`,
+  // were still the same when the question was put.
+  bool Confirms(std::uint64_t of, Version version, StepSpan wanted) const;
+
+  std::uint64_t panel = 0;  // Zero if no quorum has answered.
+  Version mark{};
+  StepSpan steps = {};
+};
+
+// Reads no clock. Times say only when to send again.
+class Inquiry {
+ public:
+  // The question and the socket must outlive it.
+  Inquiry(const Question& question, DatagramSocket& socket, std::uint64_t nonce, MonotonicTime now);
+
+  // Sends the question, if it is time to. Gives when it is next.
+  MonotonicTime Send(MonotonicTime now);
+  // Ignores all but the answers to this question.
+  void Hear(const NotaryDatagram& answer, MonotonicTime now);
+
+  bool done() const { return testimony_.panel != 0; }
+  const Testimony& testimony() const { return testimony_; }
+
+ private:
+  const Panel& panel_;
+  DatagramSocket& socket_;
+  const MonotonicTime began_;
+  MonotonicTime send_at_;
+  NotaryDatagram asked_;
+  absl::InlinedVector<std::uint64_t, 3> heard_;  // Tokens.
+  Testimony testimony_;
+};
+
+}  // namespace upwell

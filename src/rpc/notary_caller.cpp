@@ -1,0 +1,82 @@
+#include "rpc/notary_caller.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace upwell {
+namespace {
+
+// Time for three or four tries. After that, a node or a barrier is the better bet.
+constexpr Duration kLeastPatience = 8ms;
+constexpr int kPatienceInRoundTrips = 8;
+constexpr Duration kTrialTime = 1s;
+// The name of a machine that is gone must not keep the others from being asked.
+constexpr Duration kLocateTime = 500ms;
+
+}  // namespace
+
+Task<std::shared_ptr<const Panel>> NotaryCaller::Find(pb::PanelCard card) {
+  std::vector<Task<std::optional<std::vector<Endpoint>>>> searches;
+  for (const pb::PanelCard::Seat& seat : card.seats())
+    searches.push_back(Within(Now() + kLocateTime, runtime_.datagrams().Locate(seat.address())));
+  const auto panel = std::make_shared<Panel>();
+  for (const auto& found : co_await WhenAll(std::move(searches))) {
+    if (found) panel->endpoints.insert(panel->endpoints.end(), found->begin(), found->end());
+  }
+  panel->card = std::move(card);
+  co_return panel;
+}
+
+Task<Testimony> NotaryCaller::Ask(Question question) {
+  const Duration round_trip = question.panel->round_trip;
+  if (round_trip == Duration{}) co_return Testimony{};
+  const Testimony testimony =
+      co_await Inquire(question, std::max(kLeastPatience, kPatienceInRoundTrips * round_trip));
+  if (testimony.panel == 0) question.panel->round_trip = Duration{};
+  co_return testimony;
+}
+
+void NotaryCaller::Retry(const std::shared_ptr<const Panel>& panel) {
+  if (panel->answers() || Now() < panel->next_trial.load()) return;
+  panel->next_trial = Now() + kTrialTime;
+  tasks_.Spawn(Try(panel));
+}
+
+Task<> NotaryCaller::Try(std::shared_ptr<const Panel> panel) {
+  const Question question{panel};
+  if ((co_await Inquire(question, kTrialTime)).panel != 0) panel->next_trial = MonotonicTime::min();
+}
+
+Task<Testimony> NotaryCaller::Inquire(Question question, Duration patience) {
+  if (!socket_) {
+    auto opened = runtime_.datagrams().Open(arrived_);
+    if (!opened.ok()) co_return Testimony{};
+    socket_ = *std::move(opened);
+    nonce_ = runtime_.Random();
+    tasks_.Spawn(Listen());
+  }
+  const std::uint64_t nonce = ++nonce_;
+  MonotonicTime now = Now();
+  Open open{Inquiry(question, *socket_, nonce, now)};
+  open_[nonce] = &open;
+  const absl::Cleanup closed = [&] { open_.erase(nonce); };
+  for (const MonotonicTime end = now + patience; !open.inquiry.done() && now < end; now = Now()) {
+    // A busy thread meets its timers before its sockets.
+    if (!co_await open.answered.Wait(std::min(end, open.inquiry.Send(now)))) Drain();
+  }
+  co_return open.inquiry.testimony();
+}
+
+Task<> NotaryCaller::Listen() {
+  for (;; co_await arrived_.Wait()) Drain();
+}
+
+void NotaryCaller::Drain() {
+  for (NotaryDatagram answer; socket_->Receive(answer.bytes());) {
+    const auto open = open_.find(answer.nonce);
+    if (open == open_.end()) continue;
+    open->second->inquiry.Hear(answer, Now());
+    if (open->second->inquiry.done()) open->second->answered.NotifyAll();
+  }
+}
+
+}  // namespace upwell
