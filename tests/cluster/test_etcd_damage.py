@@ -1,12 +1,16 @@
 """One member of etcd has a flipped bit, or cannot run for a reason that is not its data."""
 
+import contextlib
+import http.client
 import json
 import os
 import re
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import upwell, wait_until
@@ -178,16 +182,31 @@ def test_a_restart_beside_a_damaged_member_blames_only_that_one(cluster):
     assert_marked(cluster.connect())
 
 
+def add_entries(cluster, hundreds):
+    """To Raft's log, and many at once, since one sync for each could take minutes."""
+    secrets = cluster.dir / "credentials/etcd"
+    trust = ssl.create_default_context(cafile=secrets / "ca.pem")
+    trust.load_cert_chain(secrets / "cert.pem", secrets / "key.pem")
+
+    def add_hundred(_):
+        member = http.client.HTTPSConnection(address_of(cluster, "etcd-1"), context=trust)
+        with contextlib.closing(member):
+            added = 0
+            while added < 100:
+                member.request("POST", "/v3/kv/deleterange", '{"key": "AA=="}')
+                added += "header" in json.load(member.getresponse())
+
+    with ThreadPoolExecutor(hundreds) as pool:
+        list(pool.map(add_hundred, range(hundreds)))
+
+
 def test_a_damaged_leader_does_not_send_its_database_to_a_new_member(
     make_cluster, tmp_path, monkeypatch
 ):
     give_etcd_a_flag("--snapshot-count=100", tmp_path, monkeypatch)
     cluster = make_cluster(write_window="1h")  # The log is not trimmed.
-    client = cluster.connect()
-    mark(client)
-    marked = client["marked"]
-    for _ in range(5500):  # Each read is an entry, and a leader keeps 5,000 for those that lag.
-        marked[0]
+    mark(cluster.connect())
+    add_entries(cluster, hundreds=55)  # A leader keeps 5,000 for those that lag.
     before = etcd_identities(cluster)
     cluster.kill("etcd-3")
     shutil.rmtree(cluster.dir / "etcd-3")
