@@ -52,3 +52,19 @@ It did not read the scripts that left `tests/known_bugs`.
 | `CommitArrivesAfterAHandoff` | It does not assert that the lagging owner is a new member. | It catches its planted bug, which needs that. |
 | `FalseDeath.CostsAnArrayThatNeverGrowsOnlyAFewBarriers` | A warm-up without pauses has no bound. | Kept. That is a cost, and no promise. |
 | `test_a_job_on_the_same_machines_gets_stranded_writes_back` | The job that must be refused lacks two machines. | Kept. One that lacks one must now get the writes back. |
+
+## Tests that were eased after 0.4.0
+
+Most of these were eased when [parity](parity.md) came. A model that had written none of the changes compared them with `5582a8c8`, ran them, and made each strict again.
+The simulated archive now counts parity itself, so those bounds do not rest on the nodes' counters.
+
+| Test | How it had been eased | Measured | Now |
+| --- | --- | --- | --- |
+| `BulkLoad.SlowsToTheArchivesRateWithoutStopping` | 180 s became up to 212 s with small chunks, and 268 s with large ones. | 182 and 240 s, of which parity took 19 and 80 | The rest must take 140 to 180 s, as before. Parity may add a seventh to small chunks, and 51% to large ones. **That load is still half as slow again as in 0.4.0**, which only sets that span shards would cure. |
+| `BulkLoad.UploadsWhatABacklogOverwritesOnlyOnce` | It allowed 2.5 MiB of parity. | 1.8 MiB beside 14.4, and 1.5 beside 12.0 | The old 15 MiB, and a seventh of what was really uploaded. |
+| `Requests.*` | 4,100 requests of any kind became 4,700. | 3,882, and 600 for parity | The old 4,100. Parity gets one put for each update, and none while idle. |
+| `SmallPacks.*` | Parity objects were not counted. | 22, beside 28 others | The old limit on all others, and no more parity objects than packs. |
+| `RandomOverwritesKeepTheArchiveWithinThreeTimesItsData` | It allowed six times. | 2.9998 times, half of it parity | Just as in 0.4.0, with the parity counted. It has no slack left. |
+| `test_a_step_goes_to_the_archive_about_once` | It left parity out. | Parity is 95 and 98% of the rest, since each flush makes only small packs. | The old limit on the rest. Parity may be as much again, and a seventh for joining. It has a cluster of its own, so other tests' uploads do not count. |
+| `AnyWindow.LetsACommitStandUntilShortlyBeforeItEnds` | It accepted "not now", and then a commit. | The first answer is the commit, in all 40 cases. | Only the first answer counts. |
+| `test_a_failed_chunk_is_an_error_in_gdal` | Either of two HTTP codes would do in place of the chunk's name. | GDAL names the chunk at `/zarr`, and gives only the code at the new `/gdal`. | `/zarr` needs the name, as before, and `/gdal` the code of that very fault. |

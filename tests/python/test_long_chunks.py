@@ -6,12 +6,20 @@ import subprocess
 import numpy as np
 import pytest
 
+import upwell
 from upwell._command import NATIVE_COMMAND
 
 
-def total(store, counter):
+def totals(store):
     line = [NATIVE_COMMAND, "status", "--json", "--cluster", store.address]
-    return json.loads(subprocess.run(line, capture_output=True).stdout)["totals"][counter]
+    return json.loads(subprocess.run(line, capture_output=True).stdout)["totals"]
+
+
+@pytest.fixture(scope="module")
+def store():
+    """On the shared one, work that other tests have left would count too."""
+    with upwell.local_cluster(nodes=3, memory="128MiB", disk="1GiB") as cluster:
+        yield cluster
 
 
 @pytest.mark.parametrize("side", [50, 128])
@@ -20,22 +28,23 @@ def test_a_step_goes_to_the_archive_about_once(store, name, side):
     chunks = (32, side, side)
     array = store.create_array(name, (0, 256, 256), "u4", chunks=chunks, dims=("time", "y", "x"))
     store.flush()
-
-    def uploaded():
-        return total(store, "archive_written_bytes") - total(store, "archive_parity_bytes")
-
-    before = uploaded()
+    before = totals(store)
     for step in cells:
         array.append(step)
         store.flush()
+    after = totals(store)
+    parity = after["archive_parity_bytes"] - before["archive_parity_bytes"]
+    others = after["archive_written_bytes"] - before["archive_written_bytes"] - parity
     # Slices of four steps are uploaded 2.5 times, and the index adds a little.
-    assert uploaded() - before < (3.3 if side == 50 else 1.3) * cells.nbytes
+    assert others < (3.3 if side == 50 else 1.3) * cells.nbytes
+    # A flush gives each shard one small pack, whose parity is as large. Joining adds a seventh.
+    assert parity < others * 8 / 7
     assert array.chunks == chunks
 
     store.evict("disk")
-    before = total(store, "loaded_bytes")
+    before = totals(store)["loaded_bytes"]
     np.testing.assert_array_equal(array[-1], cells[-1])
-    assert total(store, "loaded_bytes") - before < 12 * cells[-1].nbytes
+    assert totals(store)["loaded_bytes"] - before < 12 * cells[-1].nbytes
 
 
 @pytest.mark.parametrize("partition", [("time",), ("y", "x"), ("time", "x")])

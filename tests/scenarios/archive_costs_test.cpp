@@ -51,12 +51,7 @@ class BulkLoad : public testing::TestWithParam<std::int64_t> {
     return world_.now() - began;
   }
 
-  std::int64_t ParityBytes() {
-    std::int64_t bytes = 0;
-    const ClusterStatus status = *world_.Run(GetStatus(client_));
-    for (const NodeStatus& node : status.nodes) bytes += node.counters.at("archive_parity_bytes");
-    return bytes;
-  }
+  std::int64_t ParityBytes() const { return scenario_.cluster.archive.parity_bytes_written; }
 
   Scenario scenario_;
   World& world_ = scenario_.world;
@@ -76,8 +71,8 @@ TEST_P(BulkLoad, SlowsToTheArchivesRateWithoutStopping) {
     EXPECT_LT(Write(step), 8s);
   const double parity_mib = static_cast<double>(ParityBytes() - parity_before) / kMiB;
   EXPECT_NEAR(Seconds(world_.now() - began), 160 + parity_mib, 20);
-  // A slice has time for only two of the large chunks.
-  EXPECT_LT(parity_mib / 160, step_bytes_ < kMiB ? 0.2 : 0.55);
+  // Parity adds a seventh to a full set. But a slice has time for only two of the large chunks.
+  EXPECT_LT(parity_mib / 160, step_bytes_ < kMiB ? 1.0 / 7 : 0.51);
 }
 
 INSTANTIATE_TEST_SUITE_P(SmallAndLargeWrites, BulkLoad, testing::Values(384 * kKiB, 3 * kMiB));
@@ -130,8 +125,9 @@ TEST_P(BulkLoad, UploadsWhatABacklogOverwritesOnlyOnce) {
   world_.RunFor(2min);
   scenario_.cluster.archive.conditions.away = false;
   world_.Run(scenario_.testbed.Flush());
-  EXPECT_LT(scenario_.cluster.archive.bytes_written - ParityBytes(), 15 * kMiB);
-  EXPECT_LT(ParityBytes(), 15 * kMiB / 6);
+  const std::int64_t other_bytes = scenario_.cluster.archive.bytes_written - ParityBytes();
+  EXPECT_LT(other_bytes, 15 * kMiB);
+  EXPECT_LT(ParityBytes(), other_bytes / 7);
 }
 
 TEST_P(BulkLoad, SlowsWithoutFailingOnFileSystemsFarSmallerThanTheSetting) {
@@ -396,33 +392,41 @@ TEST(SmallPacks, AreJoinedAsALightWriterGoesOn) {
     scenario.world.Run(scenario.testbed.Flush());
   }
   scenario.world.RunFor(1min);
-  const auto in_shard = [](const auto& object) {
-    return ParseObjectName(object.first).has_value();
-  };
-  EXPECT_LT(std::ranges::count_if(scenario.cluster.archive.objects, in_shard), 45);
+  int sets = 0;
+  int others = 0;
+  for (const auto& [name, bytes] : scenario.cluster.archive.objects) {
+    if (name.starts_with("shards/")) ++(name.ends_with(".parity") ? sets : others);
+  }
+  EXPECT_LT(others, 45);
+  // One for each pack, beside which each shard has at least two objects of pages.
+  EXPECT_LE(sets, others - 2 * scenario.cluster.node_options().shards);
   EXPECT_EQ(scenario.Finish(), "");
 }
 
 // Each checkpoint stores a pack, its parity and two objects of pages for each shard.
-TEST(Requests, AreSixForEachShardsUpdateAndAboutOneForEachPulse) {
+TEST(Requests, AreFiveAndAParityForEachUpdateAndAboutOneForEachPulse) {
   NodeOptions options = Scenario::Nodes(3);
   options.shards = 20;
   Scenario scenario(options);
-  scenario.cluster.archive.billed = true;
+  SimArchive& archive = scenario.cluster.archive;
+  archive.billed = true;
   User& user = scenario.AddUser("user");
   const auto billed_in_ten_minutes = [&](bool writing) {
-    const std::int64_t before = scenario.cluster.archive.billed_calls;
+    const std::int64_t before = archive.billed_calls;
+    archive.parity_puts = 0;
     for (int i = 0; i < 120; ++i) {
       if (writing)
         Scenario::Start(user, scenario.testbed.witness.Write(
                                   *user.client, {{&scenario.array, scenario.whole_step}}));
       scenario.world.RunFor(5s);
     }
-    return scenario.cluster.archive.billed_calls - before;
+    return archive.billed_calls - before - archive.parity_puts;
   };
   scenario.world.RunFor(1h);
   EXPECT_LT(billed_in_ten_minutes(false), 300 * 8 / 5);
-  EXPECT_LT(billed_in_ten_minutes(true), 30 * 20 * 6 + 1100);
+  EXPECT_EQ(archive.parity_puts, 0);
+  EXPECT_LT(billed_in_ten_minutes(true), 30 * 20 * 5 + 1100);
+  EXPECT_LE(archive.parity_puts, 30 * 20);
 }
 
 }  // namespace

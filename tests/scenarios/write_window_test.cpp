@@ -83,7 +83,8 @@ class AnyWindow : public testing::WithParamInterface<Duration>, public DelayedCo
       change.set_began(Raw(scenario.world.Run(scenario.testbed.client.RecentPosition())));
       scenario.world.RunFor(delay);
       verdicts.push_back(Deliver());
-      if (verdicts.back() == pb::CommitResponse::VERDICT_NOT_NOW) {  // The log has yet to catch up.
+      // Just past the window, the log may have yet to catch up. Within it, the first answer counts.
+      if (delay >= GetParam() && verdicts.back() == pb::CommitResponse::VERDICT_NOT_NOW) {
         scenario.world.RunFor(1s);
         verdicts.back() = Deliver();
       }

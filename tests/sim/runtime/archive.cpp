@@ -74,6 +74,10 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     failing.erase(name);
     ++puts;
     bytes_written += std::ssize(object);
+    if (name.ends_with(".parity")) {
+      ++parity_puts;
+      parity_bytes_written += std::ssize(object);
+    }
     return {};
   });
 }

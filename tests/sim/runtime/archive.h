@@ -73,6 +73,8 @@ class SimArchive final : public Archive, public Service {
   std::int64_t billed_calls = 0;  // Puts, copies and pages, as S3 counts them.
   std::int64_t bytes_written = 0;
   std::int64_t puts = 0;
+  std::int64_t parity_bytes_written = 0;  // These two are part of the two above.
+  std::int64_t parity_puts = 0;
   std::int64_t gets = 0;
   std::int64_t removals = 0;
   std::int64_t bytes_read = 0;

@@ -274,7 +274,7 @@ TEST(Archive, HoldsJustWhatTheViewsNeedThroughRandomHistories) {
   }
 }
 
-TEST(Archive, RandomOverwritesKeepPacksWithinThreeTimesTheirDataAndParityBelowThat) {
+TEST(Archive, RandomOverwritesKeepTheArchiveWithinThreeTimesItsData) {
   Rig rig(1, 64);
   ASSERT_TRUE(rig.Update(Steps(0, 300, Version{1}, 5000)));
   for (std::uint64_t round = 2; round < 200; ++round) {
@@ -285,11 +285,7 @@ TEST(Archive, RandomOverwritesKeepPacksWithinThreeTimesTheirDataAndParityBelowTh
     ASSERT_TRUE(rig.Update(images));
   }
   rig.FreeAll();
-  std::int64_t parity_bytes = 0;
-  for (const auto& [name, object] : rig.archive.objects)
-    parity_bytes += ParseParityName(rig.root.shard, name) ? std::ssize(object) : 0;
-  EXPECT_LT(rig.ArchiveBytes() - parity_bytes, 3 * 300 * 5000);
-  EXPECT_LT(2 * parity_bytes, rig.ArchiveBytes());
+  EXPECT_LT(rig.ArchiveBytes(), 3 * 300 * 5000);
   EXPECT_EQ(rig.Held(rig.root), rig.Needed());
 }
 
