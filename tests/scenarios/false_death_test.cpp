@@ -1,5 +1,5 @@
 // A proxy in front of a node dies, so the others take the node for dead and go on at once. It still
-// has its lease, and a reader on its own machine.
+// runs, and has a reader on its own machine.
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
@@ -19,7 +19,7 @@ struct FalseDeath {
   explicit FalseDeath(bool has_grown = true) {
     const Transaction grow{.edits = {edit::Resize{scenario.array.id, {has_grown ? 3 : 2, 10, 16}}}};
     EXPECT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, grow)).ok());
-    scenario.world.RunFor(3 * Scenario::kLease);
+    scenario.world.RunFor(2400ms);
     std::int64_t column = 0;
     while (scenario.Keepers(0, column).front() == &scenario.Committer()) ++column;
     cells = {{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
@@ -28,7 +28,7 @@ struct FalseDeath {
     EXPECT_EQ(Read(cells, {}).status.message(), "");
   }
 
-  // Gives whether `change` was acknowledged long before the lease could end.
+  // Gives whether `change` was acknowledged long before a timeout.
   bool Strike(const Transaction& change) {
     SimNetwork& network = scenario.world.network();
     const Duration began = scenario.world.now();
@@ -36,7 +36,7 @@ struct FalseDeath {
     network.Cut(victim->host, SimLogStore::kHost);
     network.SetFirewall(victim->host, SimNetwork::Firewall::kDeadProxy);
     EXPECT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, change)).ok());
-    return scenario.world.now() - began < Scenario::kLease / 2;
+    return scenario.world.now() - began < 400ms;
   }
 
   struct Outcome {
@@ -47,12 +47,11 @@ struct FalseDeath {
   Outcome Read(const Box& box, ReadOptions options) {
     std::vector<std::byte> out(box.cell_count() * kValueBytes);
     const auto read = [&]() -> Task<Status> {
-      // The victim's answer would stand if the reader's sentry had yet to hear of its death.
+      // As a reader asks that has yet to hear of the victim's death.
       const Reader& handle = *reader->handle.reader;
       ReadBuffer buffer(handle.layout(), {&box, 1}, out.data());
       pb::ReadRequest request = RequestFor(*reader->client, handle, buffer, buffer.shares.front());
       request.set_shape_version(options.shape_version);
-      request.set_has_sentry(true);
       const auto reply =
           co_await reader->client->caller().Call<ReadMethod>(victim->address, request, kNever);
       if (reply.ok()) {
@@ -86,7 +85,7 @@ bool ReaderSeesNewLength(bool has_grown, int earlier_reads = 0) {
   const ReadOptions known{story.reader->handle.reader->array()->facts()->info.shape_version};
   for (int i = 0; i < earlier_reads; ++i) EXPECT_TRUE(story.Read(story.cells, known).status.ok());
   const bool quick = story.Strike({.edits = {edit::Resize{story.scenario.array.id, {4, 10, 16}}}});
-  EXPECT_TRUE(quick || (!has_grown && earlier_reads > 0));
+  EXPECT_TRUE(quick);
   return story.Read(story.cells, known).status.code() == Code::kShapeChanged;
 }
 
@@ -140,10 +139,10 @@ TEST(FalseDeath, CostsAnArrayThatNeverGrowsOnlyAFewBarriers) {
 #ifdef UPWELL_SABOTAGE
 TEST(Sabotage, FalseDeath) {
   const absl::Cleanup mend = [] { active_sabotage.clear(); };
-  active_sabotage = "lease-covers-new-steps";
+  active_sabotage = "notaries-cover-new-steps";
   EXPECT_FALSE(ReaderSeesNewCells());
+  active_sabotage = "notaries-cover-length";
   EXPECT_FALSE(ReaderSeesNewLength(true));
-  active_sabotage = "first-growth-under-lease";
   EXPECT_FALSE(ReaderSeesNewLength(false, 50));
 }
 #endif

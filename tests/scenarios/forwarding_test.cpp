@@ -4,6 +4,7 @@
 
 #include "base/sabotage.h"
 #include "client/write/write.h"
+#include "node/replica/notary.h"
 #include "scenarios/scenario.h"
 #include "wire/forward_methods.h"
 #include "wire/methods.h"
@@ -125,16 +126,17 @@ TEST(Combining, AWriterGoesOnAloneIfItsNodeCannotStageInTime) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
-// The log turns the write down until the leases of the crashed member have run out.
+// The committer turns the write down for as long as no note gets through.
 TEST(WriteWindow, AWriteThatWasTurnedDownUntilItExpiredStartsAgain) {
   NodeOptions options = Scenario::Nodes(3);
   options.write_window = 2s;
-  options.lease = 4s;
   Scenario scenario(options);
   User& rank = scenario.AddUser("rank");
   const Transaction publish{.edits = {edit::Publish{scenario.array.id, 0}}};
   ASSERT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, publish)).ok());
   const std::vector<Machine*> keepers = scenario.Keepers();
+  scenario.Hold([](const Message& m) { return m.Calls<NoteMethod>(); });
+  scenario.world.After(5s, [&] { scenario.Release(); });
   scenario.cluster.Kill(*keepers[keepers[0] == &scenario.Committer() ? 1 : 0], 100ms);
   scenario.world.RunFor(500ms);
   EXPECT_GT(TimeWrite(scenario, rank, scenario.one_chunk), options.write_window);

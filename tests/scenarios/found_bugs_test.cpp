@@ -39,7 +39,7 @@ TEST(FoundBugs, AStepThatWasWaitedForCanBeReadThroughAnyNode) {
   std::vector<User*> jobs(8);
   for (User*& job : jobs) job = &scenario.AddUser("job");
   const std::string committer = scenario.Committer().host;
-  // The others do not hear of the append, and their leases run on.
+  // The others do not hear of the append.
   scenario.Hold([&](const Message& m) { return m.from == committer && m.to.starts_with('n'); });
   Scenario::Start(model, witness.Append(*model.client, scenario.array));
   scenario.world.RunFor(20ms);
@@ -149,9 +149,7 @@ TEST(FoundBugs, ACommitterWithAStalledDiskIsNotSeatedAgainByTheNext) {
 }
 
 TEST(FoundBugs, OneLostRequestToTheLogDoesNotHoldUpReads) {
-  NodeOptions options = Scenario::Nodes(3);
-  options.lease = 0s;
-  Scenario scenario(options);
+  Scenario scenario(Scenario::Nodes(3));
   User& user = scenario.AddUser("user");
   scenario.cluster.log.conditions = {.away = true, .time_to_fail = {4s, 4s}};
   const Future<Status> read = scenario.Read(user, scenario.whole_step);

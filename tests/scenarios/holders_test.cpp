@@ -18,13 +18,6 @@
 namespace upwell::sim {
 namespace {
 
-std::int64_t Total(Scenario& scenario, const std::string& counter) {
-  std::int64_t total = 0;
-  auto status = scenario.world.Run(GetStatus(scenario.testbed.client));
-  for (NodeStatus& node : status->nodes) total += node.counters[counter];
-  return total;
-}
-
 Duration TimeARead(Scenario& scenario, User& reader, const Box& box) {
   const Duration began = scenario.world.now();
   EXPECT_TRUE(scenario.Await(scenario.Read(reader, box)).ok());
@@ -82,6 +75,7 @@ struct Crowd {
     pb::ReadRequest request = RequestFor(client, reader, buffer, buffer.shares.front());
     request.set_detour(true);
     request.set_guess(guess);
+    if (guess) request.set_known_panel(0);
     co_return co_await client.caller().Call<ReadMethod>(node.address, request, kNever);
   }
 
@@ -90,7 +84,7 @@ struct Crowd {
   std::vector<User*> readers;
 };
 
-// Only in some runs does a lagging helper still have its lease when it is asked.
+// Only in some runs does a helper still lag when it is asked.
 bool HelpersLag() {
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     Crowd crowd(3, seed);
@@ -109,9 +103,9 @@ TEST(Holders, ACrowdSpreadsOverAllNodesAndCostsTheArchiveNothing) {
 
   crowd.scenario.world.Run(crowd.scenario.testbed.Flush());
   EXPECT_TRUE(crowd.scenario.world.Run(Evict(crowd.scenario.testbed.client, true)).ok());
-  const std::int64_t before = Total(crowd.scenario, "reads_archive");
+  const std::int64_t before = crowd.scenario.Total("reads_archive");
   crowd.ReadInTurn();
-  EXPECT_EQ(Total(crowd.scenario, "reads_archive") - before, 1);
+  EXPECT_EQ(crowd.scenario.Total("reads_archive") - before, 1);
   EXPECT_EQ(crowd.scenario.Finish(), "");
 }
 
@@ -141,7 +135,7 @@ TEST(Holders, AHelperWaitsForAMemberThatIsSlowButAlive) {
   ASSERT_TRUE(reply.ok()) << reply.status().message();
   EXPECT_EQ(reply->cells.size(), crowd.box.cell_count() * kValueBytes);
   EXPECT_GT(scenario.world.now() - began, 1s);
-  EXPECT_EQ(Total(scenario, "copied_bytes"), reply->cells.size());
+  EXPECT_EQ(scenario.Total("copied_bytes"), reply->cells.size());
 }
 
 TEST(Holders, AHelpersCopyIsCheckedWithoutTheOwnerLoadingIt) {
@@ -156,26 +150,22 @@ TEST(Holders, AHelpersCopyIsCheckedWithoutTheOwnerLoadingIt) {
   Caller& caller = scenario.testbed.client.caller();
   for (const Machine* member : scenario.Keepers())
     ASSERT_TRUE(world.Run(caller.Call<EvictMethod>(member->address, evict, kNever)).ok());
-  const std::int64_t before = Total(scenario, "loaded_bytes");
-  int checks = 0;
-  scenario.Hold([&](const Message& m) {
-    checks += m.Calls<VouchMethod>() ? 1 : 0;
-    return false;
-  });
+  const std::int64_t before = scenario.Total("loaded_bytes");
+  const std::int64_t checks = scenario.Total("notary_reads");
   EXPECT_TRUE(world.Run(crowd.AskDirectly(helper)).ok());
-  EXPECT_EQ(checks, 1);
-  EXPECT_EQ(Total(scenario, "loaded_bytes"), before);
+  EXPECT_EQ(scenario.Total("notary_reads"), checks + 1);
+  EXPECT_EQ(scenario.Total("loaded_bytes"), before);
 }
 
 TEST(Holders, AHelperTellsAGuessWhetherToWaitForWriters) {
   Crowd crowd(0);
   World& world = crowd.scenario.world;
   const Machine& helper = crowd.Helper();
-  EXPECT_FALSE(world.Run(crowd.AskDirectly(helper, true))->message.awaits_writes());
+  EXPECT_EQ(world.Run(crowd.AskDirectly(helper, true))->message.settled_steps(), 2);
   const Transaction grow{.edits = {edit::Resize{crowd.scenario.array.id, {3, 10, 16}}}};
   ASSERT_TRUE(world.Run(Commit(crowd.scenario.testbed.client, grow)).ok());
   crowd.box[0] = {2, 3};
-  EXPECT_TRUE(world.Run(crowd.AskDirectly(helper, true))->message.awaits_writes());
+  EXPECT_EQ(world.Run(crowd.AskDirectly(helper, true))->message.settled_steps(), 2);
 }
 
 TEST(Holders, AFollowerMayFetchAFullChunkBeforeItsStepHasSettled) {
@@ -199,7 +189,7 @@ TEST(Holders, AFollowerMayFetchAFullChunkBeforeItsStepHasSettled) {
   EXPECT_FALSE(world.Run(is_released(false))) << "the rest of its chunk is yet to come";
   ASSERT_TRUE(scenario.Await(scenario.Write(user, {{2, 3}, {1, 2}, {0, 2}})).ok());
   EXPECT_TRUE(world.Run(is_released(false)));
-  EXPECT_FALSE(world.Run(is_released(true))) << "it can have no lease yet";
+  EXPECT_FALSE(world.Run(is_released(true))) << "no notary speaks for it yet";
 }
 
 TEST(Holders, AFewReadersKeepToTheOwner) {
@@ -208,7 +198,7 @@ TEST(Holders, AFewReadersKeepToTheOwner) {
     User& reader = scenario.AddUser(fmt::format("r{}", i));
     for (int read = 0; read < 50; ++read) TimeARead(scenario, reader, scenario.one_chunk);
   }
-  EXPECT_EQ(Total(scenario, "helped_reads"), 0);
+  EXPECT_EQ(scenario.Total("helped_reads"), 0);
 }
 
 TEST(Holders, AReaderSoonTurnsFromAHelperThatCannotReachTheMembers) {
@@ -248,7 +238,7 @@ TEST(Holders, SweepsOverStepsOnDifferentNodesKeepToTheOwners) {
       EXPECT_TRUE(world.Run(upwell::Read(client, *jobs[job], {&box, 1}, cells, {})).ok());
     }
   }
-  EXPECT_EQ(Total(scenario, "helped_reads"), 0);
+  EXPECT_EQ(scenario.Total("helped_reads"), 0);
 }
 
 // Each reader wants a box across the corners of four chunks, at the newest step and at one that is
@@ -277,7 +267,7 @@ TEST(Holders, ACrowdThatFollowsTheStepsFindsThemAtItsHelpersAndCostsFewCopies) {
   std::ranges::generate(jobs, [&] { return first->Sibling(); });
   for (std::int64_t step = 10; step < 16; ++step) {
     SCOPED_TRACE(step);
-    const std::int64_t before = Total(scenario, "copied_bytes");
+    const std::int64_t before = scenario.Total("copied_bytes");
     write(step);
     world.RunFor(100ms);
     int copies_awaited = 0;
@@ -303,7 +293,7 @@ TEST(Holders, ACrowdThatFollowsTheStepsFindsThemAtItsHelpersAndCostsFewCopies) {
     if (step < 12) continue;
     // The two steps have 128 chunks. Those whose helper is a member this time are not foreseen.
     EXPECT_LT(copies_awaited, 64);
-    EXPECT_LT(Total(scenario, "copied_bytes") - before, 128 * 4 * 3 / 2);
+    EXPECT_LT(scenario.Total("copied_bytes") - before, 128 * 4 * 3 / 2);
     EXPECT_LT(std::ranges::max(asked | std::views::values) * 12, 3 * requests);
   }
   EXPECT_EQ(scenario.Finish(), "");
@@ -336,11 +326,11 @@ std::int64_t ArchiveReadsAfter(const std::function<void(Scenario&, Machine&)>& r
   User& reader = scenario.AddUser("reader");
   scenario.world.Run(scenario.testbed.Flush());
   scenario.world.RunFor(3s);
-  EXPECT_GT(Total(scenario, "mirrored_bytes"), 0);
+  EXPECT_GT(scenario.Total("mirrored_bytes"), 0);
   EXPECT_TRUE(scenario.world.Run(Evict(scenario.testbed.client, false)).ok());
   remove(scenario, *scenario.Keepers().front());
   TimeARead(scenario, reader, scenario.whole_step);
-  return Total(scenario, "archive_read_bytes");
+  return scenario.Total("archive_read_bytes");
 }
 
 TEST(Holders, TheNextOwnerHasTheBlocksOnItsDisk) {
@@ -366,7 +356,7 @@ std::int64_t ArchiveReadsOfFullDisks(const std::function<void(Scenario&, Machine
   world.Run(scenario.testbed.Flush());
   EXPECT_TRUE(world.Run(Evict(scenario.testbed.client, true)).ok());
   for (int round = 0; round < 3; ++round, world.RunFor(1s)) TimeARead(scenario, reader, rest);
-  EXPECT_GT(Total(scenario, "disk_cache_evictions"), 0);
+  EXPECT_GT(scenario.Total("disk_cache_evictions"), 0);
   EXPECT_TRUE(world.Run(Evict(scenario.testbed.client, false)).ok());
   for (int round = 0; round < 3; ++round, world.RunFor(1s)) TimeARead(scenario, reader, in_use);
 
@@ -443,7 +433,7 @@ TEST(Holders, AnOwnerThatStopsDoesNotWaitForASilentHeir) {
 #ifdef UPWELL_SABOTAGE
 TEST(Sabotage, Holders) {
   const absl::Cleanup mend = [] { active_sabotage.clear(); };
-  for (const char* bug : {"stale-helper", "helper-lags-voucher"}) {
+  for (const char* bug : {"skip-barrier", "ignore-marks"}) {
     active_sabotage = bug;
     EXPECT_FALSE(HelpersLag()) << bug;
   }

@@ -121,7 +121,7 @@ TEST(LargeCluster, ARelayThatHangsIsExpelledAloneAndItsGroupReadsOn) {
     const Duration began = scenario.world.now();
     ASSERT_TRUE(
         scenario.Await(scenario.Read(reader, {{0, 1}, {2 * row, 2 * row + 2}, {0, 2}})).ok());
-    ASSERT_LT(scenario.world.now() - began, 20ms) << "its node has lost its lease";
+    ASSERT_LT(scenario.world.now() - began, 20ms);
     scenario.world.RunFor(50ms);
   }
   EXPECT_EQ(tally.expulsions, 1);

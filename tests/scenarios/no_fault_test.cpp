@@ -46,26 +46,21 @@ Task<Status> CheckTile(Client& client, std::int64_t tile, std::string cells) {
   co_return got == cells ? Status() : Error(Code::kDataLoss, "tile {} is wrong", tile);
 }
 
-class NoFault : public testing::TestWithParam<std::tuple<Crowd, Duration>> {};
+class NoFault : public testing::TestWithParam<Crowd> {};
 INSTANTIATE_TEST_SUITE_P(
     , NoFault,
-    testing::Combine(testing::Values(Crowd{"FastLinks", 8, 130e6, 0},
+    testing::Values(Crowd{"FastLinks", 8, 130e6, 0},
                                      Crowd{"FastLinksAndStarvedClients", 8, 130e6, 48},
                                      Crowd{"SlowLinks", 8, 10e6, 0},
                                      Crowd{"SlowLinksAndStarvedClients", 8, 10e6, 48},
                                      Crowd{"FourNodesOnVerySlowLinks", 4, 3e6, 0}),
-                     testing::Values(NodeOptions().lease, Scenario::kLease)),
-    [](const auto& test) {
-      return std::string(std::get<Crowd>(test.param).name) +
-             (std::get<Duration>(test.param) > 0s ? "WithLeases" : "");
-    });
+    [](const auto& test) { return test.param.name; });
 
 TEST_P(NoFault, NoCallFailsNoNodeIsTakenOutAndLittleTravelsTwice) {
-  const auto& [crowd, lease] = GetParam();
+  const Crowd& crowd = GetParam();
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(seed);
     NodeOptions options = Scenario::Nodes(crowd.nodes);
-    options.lease = lease;
     options.memory_bytes = options.disk_bytes = kGiB;
     options.checkpoint_interval = 1h;
     options.limits.probe_padding_bytes = NodeLimits().probe_padding_bytes;

@@ -57,8 +57,7 @@ Task<> FetchAsGuess(User& user, Box box) {
   const Reader& reader = *user.handle.reader;
   std::vector<std::byte> cells(box.cell_count() * reader.layout().cell_bytes());
   ReadBuffer buffer(reader.layout(), std::span(&box, 1), cells.data());
-  Guess guess(user.client->sessions());
-  buffer.holds = &guess;
+  buffer.is_guess = true;
   std::ignore = co_await Fetch(*user.client, reader, buffer, {}, {});
 }
 

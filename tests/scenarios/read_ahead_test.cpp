@@ -8,91 +8,13 @@
 #include "client/catalog/snapshots.h"
 #include "client/catalog/users.h"
 #include "client/write/write.h"
-#include "scenarios/scenario.h"
-#include "sim/cluster/fetcher.h"
-#include "wire/ahead_methods.h"
+#include "node/replica/notary.h"
+#include "scenarios/stage.h"
 #include "wire/methods.h"
 
 namespace upwell::sim {
 namespace {
 
-bool IsRecall(const Message& message) {
-  return message.to == "reader" && message.Answers() && message.envelope.call != 0 &&
-         message.envelope.body.empty();
-}
-
-bool IsStandingCall(const Message& message) { return message.Calls<RecallMethod>(); }
-
-// A reader with a stream, and a writer. Stories give what went wrong, or "".
-struct Stage {
-  explicit Stage(const NodeOptions& options = Scenario::Nodes(3), const std::string& token = "",
-                 const std::string& host = "reader")
-      : scenario(options) {
-    if (!token.empty()) {
-      const upwell::User user{.name = token, .read = {""}};
-      UPWELL_CHECK(world.Run(AddUser(scenario.testbed.client, user, token)).ok());
-    }
-    reader = &scenario.AddUser(host, {.token = token});
-    process->client = reader->client;
-    Open(ReadAhead::Kind::kDeclared);
-  }
-  Stage(const Stage&) = delete;
-  Stage& operator=(const Stage&) = delete;
-  ~Stage() { process->client = nullptr; }
-
-  void Open(ReadAhead::Kind kind) {
-    ahead = std::make_shared<ReadAhead>(reader->handle.reader, kind,
-                                        std::make_unique<SimFetcher>(process));
-  }
-  void Fetch(const Box& box) {
-    declared = box;
-    UPWELL_CHECK(ahead->Declare({&box, 1}, reader->process.Now()).ok());
-    world.RunFor(20ms);
-  }
-  Future<Status> StartNext() {
-    Witness& witness = scenario.testbed.witness;
-    return Scenario::Start(*reader,
-                           witness.Next(*process->client, reader->handle, *ahead, declared));
-  }
-  bool IsThere(FreshShape shape = FreshShape::kNone) {
-    return ahead->TakeNextNow(shape, reader->process.Now()).has_value();
-  }
-  Duration Write(const Box& box) {
-    const MonotonicTime began = writer.process.Now();
-    EXPECT_TRUE(scenario.Await(scenario.Write(writer, box)).ok());
-    return writer.process.Now() - began;
-  }
-  void Edit(upwell::Edit edit) {
-    const Transaction change{.edits = {std::move(edit)}};
-    EXPECT_TRUE(world.Run(Commit(scenario.testbed.client, change)).ok());
-  }
-  std::int64_t Total(const std::string& counter) {
-    std::int64_t total = 0;
-    auto status = world.Run(GetStatus(scenario.testbed.client));
-    for (NodeStatus& node : status->nodes) total += node.counters[counter];
-    return total;
-  }
-  std::string ReadAndFinish() {
-    StartNext();
-    world.RunFor(5ms);
-    return Finish();
-  }
-  std::string Finish() {
-    process->client = nullptr;
-    return scenario.Finish();
-  }
-
-  Scenario scenario;
-  World& world = scenario.world;
-  const Box& chunk = scenario.one_chunk;
-  User& writer = scenario.AddUser("writer");
-  User* reader = nullptr;
-  std::shared_ptr<ProcessCommons> process = std::make_shared<ProcessCommons>();
-  std::shared_ptr<ReadAhead> ahead;
-  Box declared;
-};
-
-// One pause would stop both, but the reader's sentry can recall the cells.
 TEST(ReadAheadBesideANode, HoldsItsCellsLikeAnyOther) {
   for (const std::string host : {"reader", "n1"}) {
     Stage stage(Scenario::Nodes(3), "", host);
@@ -104,6 +26,7 @@ TEST(ReadAheadBesideANode, HoldsItsCellsLikeAnyOther) {
   }
 }
 
+// Stories give what went wrong, or "".
 std::string Overwrite() {
   Stage stage;
   stage.Fetch(stage.scenario.whole_step);
@@ -111,20 +34,28 @@ std::string Overwrite() {
   return stage.ReadAndFinish();
 }
 
-std::string OverwriteWithNoLeases() {
-  NodeOptions options = Scenario::Nodes(3);
-  options.lease = {};
-  Stage stage(options);
+std::string OverwriteWithNoDatagrams() {
+  Stage stage;
+  stage.world.datagrams().loss_chance = 1;
   stage.Fetch(stage.scenario.whole_step);
   EXPECT_FALSE(stage.IsThere());
   stage.Write(stage.chunk);
   return stage.ReadAndFinish();
 }
 
-std::string ReaderIsCutOff() {
+std::string ReaderHearsOnlyNotaries() {
   Stage stage;
   stage.Fetch(stage.chunk);
   stage.scenario.Hold([](const Message& m) { return m.to == "reader"; });
+  EXPECT_LT(stage.Write(stage.chunk), 1s);
+  return stage.ReadAndFinish();
+}
+
+std::string ReaderIsCutOff() {
+  Stage stage;
+  stage.Fetch(stage.chunk);
+  for (const Machine& node : stage.scenario.cluster.machines)
+    stage.world.network().Cut(node.host, "reader");
   EXPECT_LT(stage.Write(stage.chunk), 1s);
   return stage.ReadAndFinish();
 }
@@ -134,7 +65,6 @@ std::string ReaderIsPaused() {
   stage.Fetch(stage.chunk);
   stage.reader->process.Pause();
   EXPECT_LT(stage.Write(stage.chunk), 1s);
-  stage.scenario.Hold(IsRecall);
   stage.StartNext();
   stage.reader->process.Resume();
   stage.world.RunFor(5ms);
@@ -189,9 +119,11 @@ std::string ClockStopsForARemoval() {
   });
 }
 
-std::string ClockStopsBeforeTheStandingCall() {
+std::string ClockStopsBeforeTheFirstAnswers() {
   Stage stage;
-  stage.scenario.Hold(IsStandingCall);
+  stage.world.datagrams().detain = [](const Process& /*from*/, const Process& to) {
+    return to.host() == "reader" ? 20ms : 0ms;
+  };
   stage.Fetch(stage.chunk);
   stage.reader->process.Freeze();
   stage.Write(stage.chunk);
@@ -199,10 +131,8 @@ std::string ClockStopsBeforeTheStandingCall() {
   return stage.IsThere() ? "stale after the pause" : "";
 }
 
-// The member gives up on the session, and then takes the late call for a new one.
-std::string SessionIsForgotten() {
+std::string AnotherStreamFetchesLater() {
   Stage stage;
-  stage.scenario.Hold(IsStandingCall);
   stage.Fetch(stage.chunk);
   stage.world.RunFor(15s);
   stage.Write(stage.chunk);
@@ -216,29 +146,27 @@ std::string SessionIsForgotten() {
   return stage.ReadAndFinish();
 }
 
-// The committer waits the leases out, so they must not be renewed meanwhile.
-std::string MemberMissesTheCallToEndLeases() {
+std::string OwnerMissesTheNote() {
   Stage stage(Scenario::Nodes(4));
   std::int64_t column = 0;
-  while (stage.scenario.Keepers(0, column).front() == &stage.scenario.Committer()) ++column;
+  std::vector<Machine*> notaries = stage.scenario.Notaries();
+  std::erase(notaries, &stage.scenario.Committer());
+  while (stage.scenario.Keepers(0, column).front() != notaries.front()) ++column;
   stage.Fetch({{0, 1}, {0, 2}, {2 * column, 2 * column + 2}});
-  stage.scenario.Hold([](const Message& m) { return m.Calls<EndLeasesMethod>(); });
+  stage.scenario.Hold([owner = notaries.front()->host](const Message& m) { return m.Calls<NoteMethod>() && m.to == owner; });
   stage.Edit(edit::Remove{"ocean"});
   return stage.IsThere() ? "read after removal" : "";
 }
 
-std::string LeaseArrivesLate() {
-  NodeOptions options = Scenario::Nodes(3);
-  options.lease = 200ms;
-  Stage stage(options);
-  // Its nodes confirm each other. A sentry that was as late would be passed over.
+std::string CellsArriveLate() {
+  Stage stage;
   const Box& box = stage.scenario.whole_step;
   stage.Fetch(box);
   EXPECT_TRUE(stage.IsThere());
   stage.scenario.Hold([](const Message& m) { return m.to == "reader"; });
   stage.Fetch(box);
   stage.Write(stage.chunk);
-  stage.scenario.Hold(IsRecall);
+  stage.scenario.Release();
   stage.world.RunFor(5ms);
   return stage.ReadAndFinish();
 }
@@ -261,7 +189,7 @@ std::string WriteIsStagedFirst() {
 
 std::string WriteOvertakesTheLoad() {
   Stage stage;
-  stage.Fetch({{1, 2}, {0, 2}, {0, 2}});  // So that the session is open.
+  stage.Fetch({{1, 2}, {0, 2}, {0, 2}});  // So that the panel is known.
   EXPECT_TRUE(stage.IsThere());
   stage.world.Run(stage.scenario.testbed.Flush());
   EXPECT_TRUE(stage.world.Run(Evict(stage.scenario.testbed.client, true)).ok());
@@ -280,7 +208,6 @@ std::string WriteOvertakesTheLoad() {
 std::string ShardIsHandedOff() {
   Stage stage(Scenario::Nodes(4));
   Machine& owner = *stage.scenario.Keepers().front();
-  stage.scenario.Hold(IsRecall);
   stage.Fetch(stage.chunk);
   const ShardId shard = stage.reader->handle.reader->layout().ShardOf(
       Cuts(stage.reader->handle.reader->layout(), stage.chunk).ChunkAt(0));
@@ -310,11 +237,10 @@ std::string OwnerDies() {
 std::string OwnerDiesOnOneMachine() {
   NodeOptions options = Scenario::Nodes(4);
   options.failure_timeout = 400ms;
-  options.machine = "one";  // No word then shortens the lease, and the alarm is held up.
+  options.machine = "one";
   Stage stage(options);
   Machine& owner = *stage.scenario.Keepers().front();
   stage.Fetch(stage.chunk);
-  stage.scenario.Hold(IsRecall);
   owner.process->PowerOff();
   stage.Write(stage.chunk);
   return stage.ReadAndFinish();
@@ -323,7 +249,6 @@ std::string OwnerDiesOnOneMachine() {
 std::string StepIsDropped() {
   Stage stage;
   stage.Fetch({{1, 2}, {0, 2}, {0, 2}});
-  stage.scenario.Hold(IsRecall);
   Testbed& testbed = stage.scenario.testbed;
   EXPECT_TRUE(stage.world.Run(testbed.witness.Drop(testbed.client, stage.scenario.array, 1)).ok());
   return stage.ReadAndFinish();
@@ -340,15 +265,28 @@ std::string ArrayIsWidened() {
   Stage stage;
   stage.Fetch(stage.chunk);
   stage.Edit(edit::Resize{stage.scenario.array.id, {2, 10, 18}});
-  stage.world.RunFor(1s);  // The lease is renewed, at the new breadth.
+  stage.world.RunFor(1s);
   return stage.IsThere(FreshShape::kAllButSteps) ? "stale shape" : "";
 }
 
+// The notaries have nothing against these cells, but the handle's shape is older than they are.
+std::string ArrayIsWidenedBeforeTheFetch() {
+  Stage stage;
+  stage.Edit(edit::Resize{stage.scenario.array.id, {2, 10, 18}});
+  stage.world.RunFor(10ms);
+  stage.Fetch(stage.chunk);
+  return stage.IsThere(FreshShape::kAllButSteps) ? "stale shape" : "";
+}
+
+std::string ArrayGrows() {
+  Stage stage;
+  stage.Fetch(stage.chunk);
+  stage.Edit(edit::Resize{stage.scenario.array.id, {3, 10, 16}});
+  return stage.IsThere(FreshShape::kAll) ? "stale length" : "";
+}
+
 std::string UserIsRevoked() {
-  NodeOptions options = Scenario::Nodes(3);
-  options.peer_token = "node";
-  options.tokens = {{"", Access::kAdmin}, {"node", Access::kNode}};
-  Stage stage(options, "ada");
+  Stage stage(Stage::WithUsers(3), "ada");
   stage.Fetch(stage.chunk);
   EXPECT_TRUE(stage.IsThere());
   stage.Fetch(stage.chunk);
@@ -356,21 +294,11 @@ std::string UserIsRevoked() {
   return stage.IsThere() ? "read after revocation" : "";
 }
 
-// The parent gives the lease back, and its child never hears of that.
 std::string ReaderForks() {
   Stage stage;
-  pb::RecallRequest give_back;
-  stage.scenario.Hold([&](const Message& m) {
-    if (IsStandingCall(m)) give_back.ParseFromString(m.envelope.body);
-    return IsRecall(m);
-  });
   stage.Fetch(stage.chunk);
-  give_back.set_ended(true);
-  stage.scenario.testbed.client.caller().Tell<RecallMethod>(
-      stage.scenario.Keepers().front()->address, give_back);
   ++stage.process->forks;
   EXPECT_LT(stage.Write(stage.chunk), 100ms);
-  stage.scenario.Hold(IsRecall);
   return stage.IsThere() ? "stale in the child" : "";
 }
 
@@ -389,12 +317,13 @@ std::string NewCellsMeetAPausedReader() {
 
 std::string LoopOfOverwrites() {
   Stage stage;
+  const std::int64_t before = stage.scenario.Total("notes");
   for (int i = 0; i < 10; ++i) {
     stage.Fetch(stage.chunk);
     stage.Write(stage.chunk);
     EXPECT_TRUE(stage.scenario.Await(stage.StartNext()).ok());
   }
-  return stage.Total("lease_recalls") == 1 ? stage.Finish() : "recalled again";
+  return stage.scenario.Total("notes") == before + 10 ? stage.Finish() : "not one note for each";
 }
 
 struct Story {
@@ -404,31 +333,34 @@ struct Story {
 };
 
 const std::vector<Story> kStories{
-    {"Overwrite", Overwrite, {"write-under-lease", "keep-recalled-leases"}},
-    {"OverwriteWithNoLeases", OverwriteWithNoLeases, {"skip-asking"}},
-    {"ReaderIsCutOff", ReaderIsCutOff, {"use-expired-lease"}},
-    {"ReaderIsPaused", ReaderIsPaused, {"use-expired-lease"}},
-    {"ClockStopsForAWrite", ClockStopsForAWrite, {"ignore-unread-recall"}},
-    {"ClockStopsLongBeforeAWrite", ClockStopsLongBeforeAWrite, {"forget-expired-lease"}},
-    {"ClockStopsAndOwnerDies", ClockStopsAndOwnerDies, {"ignore-unread-recall"}},
-    {"ClockStopsAndOwnerIsExpelled", ClockStopsAndOwnerIsExpelled, {}},
-    {"ClockStopsForARemoval", ClockStopsForARemoval, {"forget-expired-lease"}},
-    {"ClockStopsBeforeTheStandingCall", ClockStopsBeforeTheStandingCall, {"lease-to-the-deaf"}},
-    {"SessionIsForgotten", SessionIsForgotten, {"renew-forgotten-holds"}},
-    {"MemberMissesTheCallToEndLeases", MemberMissesTheCallToEndLeases, {"renew-unfounded-holds"}},
-    {"LeaseArrivesLate", LeaseArrivesLate, {"lease-from-arrival"}},
-    {"WriteIsStagedFirst", WriteIsStagedFirst, {"lease-despite-intent", "one-lease-for-all"}},
-    {"WriteOvertakesTheLoad", WriteOvertakesTheLoad, {"lease-overtaken-cells"}},
-    {"ShardIsHandedOff", ShardIsHandedOff, {"leave-under-lease"}},
-    {"OwnerDies", OwnerDies, {}},
-    {"OwnerDiesOnOneMachine", OwnerDiesOnOneMachine, {"lease-outlives-member"}},
-    {"StepIsDropped", StepIsDropped, {"edit-under-lease"}},
-    {"ArrayIsRemoved", ArrayIsRemoved, {"edit-under-lease"}},
-    {"ArrayIsWidened", ArrayIsWidened, {"lease-covers-shape"}},
-    {"UserIsRevoked", UserIsRevoked, {"edit-under-lease"}},
-    {"ReaderForks", ReaderForks, {"inherit-leases"}},
-    {"NewCellsMeetAPausedReader", NewCellsMeetAPausedReader, {"lease-unwritten-cells"}},
-    {"LoopOfOverwrites", LoopOfOverwrites, {"lease-contended-cells"}}};
+    {"Overwrite", Overwrite, {"overwrite-without-note", "ignore-marks"}},
+    {"OverwriteWithNoDatagrams", OverwriteWithNoDatagrams, {"skip-asking"}},
+    {"ReaderHearsOnlyNotaries", ReaderHearsOnlyNotaries, {"ignore-marks"}},
+    {"ReaderIsCutOff", ReaderIsCutOff, {"skip-asking"}},
+    {"ReaderIsPaused", ReaderIsPaused, {"overwrite-without-note"}},
+    {"ClockStopsForAWrite", ClockStopsForAWrite, {"overwrite-without-note"}},
+    {"ClockStopsLongBeforeAWrite", ClockStopsLongBeforeAWrite, {"overwrite-without-note"}},
+    {"ClockStopsAndOwnerDies", ClockStopsAndOwnerDies, {"ignore-marks"}},
+    {"ClockStopsAndOwnerIsExpelled", ClockStopsAndOwnerIsExpelled, {"ignore-marks"}},
+    {"ClockStopsForARemoval", ClockStopsForARemoval, {"ignore-marks"}},
+    {"ClockStopsBeforeTheFirstAnswers", ClockStopsBeforeTheFirstAnswers, {}},
+    {"AnotherStreamFetchesLater", AnotherStreamFetchesLater, {"overwrite-without-note"}},
+    {"OwnerMissesTheNote", OwnerMissesTheNote, {"ignore-marks"}},
+    {"CellsArriveLate", CellsArriveLate, {"overwrite-without-note"}},
+    {"WriteIsStagedFirst", WriteIsStagedFirst, {"overwrite-without-note"}},
+    {"WriteOvertakesTheLoad", WriteOvertakesTheLoad, {"overwrite-without-note"}},
+    {"ShardIsHandedOff", ShardIsHandedOff, {"ignore-marks"}},
+    {"OwnerDies", OwnerDies, {"ignore-marks"}},
+    {"OwnerDiesOnOneMachine", OwnerDiesOnOneMachine, {"ignore-marks"}},
+    {"StepIsDropped", StepIsDropped, {"drop-without-note"}},
+    {"ArrayIsRemoved", ArrayIsRemoved, {"ignore-marks"}},
+    {"ArrayIsWidened", ArrayIsWidened, {"ignore-marks"}},
+    {"ArrayIsWidenedBeforeTheFetch", ArrayIsWidenedBeforeTheFetch, {"held-cells-cover-shape"}},
+    {"ArrayGrows", ArrayGrows, {"held-cells-cover-shape"}},
+    {"UserIsRevoked", UserIsRevoked, {"revoke-without-note"}},
+    {"ReaderForks", ReaderForks, {}},
+    {"NewCellsMeetAPausedReader", NewCellsMeetAPausedReader, {}},
+    {"LoopOfOverwrites", LoopOfOverwrites, {}}};
 
 class Stories : public testing::TestWithParam<Story> {};
 
@@ -449,16 +381,14 @@ TEST(Sabotage, ReadAhead) {
 }
 #endif
 
-TEST(ReadAhead, AnOverwriteWaitsUnderTwoSecondsAtAnyLease) {
-  NodeOptions options = Scenario::Nodes(3);
-  options.lease = 10s;
-  Stage stage(options);
+TEST(ReadAhead, AnOverwriteWaitsForNoReader) {
+  Stage stage;
   stage.Fetch(stage.chunk);
   stage.reader->process.Pause();
-  EXPECT_LT(stage.Write(stage.chunk), 2s);
+  EXPECT_LT(stage.Write(stage.chunk), 100ms);
 }
 
-TEST(ReadAhead, ALeaseIsKeptUpUntilItsRead) {
+TEST(ReadAhead, CellsStayGoodUntilTheirRead) {
   Stage stage;
   stage.Fetch(stage.scenario.whole_step);
   stage.world.RunFor(1500ms);
@@ -475,12 +405,12 @@ TEST(ReadAhead, CellsAreFetchedAsSoonAsTheyAreWritten) {
   stage.Fetch(step);
   stage.world.RunFor(1s);
   const std::int64_t step_bytes = step.cell_count() * stage.scenario.array.cell_bytes;
-  EXPECT_EQ(stage.Total("read_ahead_bytes"), step_bytes);
+  EXPECT_EQ(stage.scenario.Total("read_ahead_bytes"), step_bytes);
   stage.Write({{2, 3}, {0, 5}, {0, 16}});
   stage.Write({{2, 3}, {5, 10}, {0, 16}});
   stage.world.RunFor(50ms);
   EXPECT_TRUE(stage.IsThere());
-  EXPECT_EQ(stage.Total("read_ahead_bytes"), 2 * step_bytes);
+  EXPECT_EQ(stage.scenario.Total("read_ahead_bytes"), 2 * step_bytes);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/sabotage.h"
+#include "client/catalog/admin.h"
 #include "grid/cuts.h"
 
 namespace upwell::sim {
@@ -42,11 +43,7 @@ ArraySpec Scenario::Tiles() {
 }
 
 NodeOptions Scenario::Nodes(int count) {
-  return {.memory_bytes = kMiB,
-          .disk_bytes = 4 * kMiB,
-          .founders = count,
-          .shards = count,
-          .lease = std::getenv("UPWELL_NO_LEASES") != nullptr ? NodeOptions().lease : kLease};
+  return {.memory_bytes = kMiB, .disk_bytes = 4 * kMiB, .founders = count, .shards = count};
 }
 
 Scenario::Scenario(const NodeOptions& options, std::uint64_t seed, const ArraySpec& spec)
@@ -162,6 +159,23 @@ std::vector<Machine*> Scenario::Keepers(std::int64_t row, std::int64_t column) {
 }
 
 Machine& Scenario::Committer() { return MachineAt(FreshMap()->committer()); }
+
+std::vector<Machine*> Scenario::Notaries() {
+  std::vector<Machine*> seated;
+  auto status = world.Run(GetStatus(testbed.client));
+  for (NodeStatus& node : status->nodes) {
+    if (node.counters["notary_now"] == 1)
+      seated.push_back(&*std::ranges::find(cluster.machines, node.address, &Machine::address));
+  }
+  return seated;
+}
+
+std::int64_t Scenario::Total(const std::string& counter) {
+  std::int64_t total = 0;
+  auto status = world.Run(GetStatus(testbed.client));
+  for (NodeStatus& node : status->nodes) total += node.counters[counter];
+  return total;
+}
 
 std::string Scenario::Finish() {
   for (const User& user : users_) user.process.Kill();

@@ -35,9 +35,6 @@ struct Message {
 // if what they wait for never comes.
 class Scenario {
  public:
-  // These take leases, so that their stories meet the fast path as well as barriers. With
-  // UPWELL_NO_LEASES set, they have the default.
-  static constexpr Duration kLease = 800ms;
   static NodeOptions Nodes(int count);
   static ArraySpec Tiles();
 
@@ -69,6 +66,10 @@ class Scenario {
   // Those that serve the chunk at this tile, owner first, as the cluster says now.
   std::vector<Machine*> Keepers(std::int64_t row = 0, std::int64_t column = 0);
   Machine& Committer();
+  // Those whose notaries are on the panel, as they say now.
+  std::vector<Machine*> Notaries();
+  // Of the nodes that answer.
+  std::int64_t Total(const std::string& counter);
 
   // Ends the users and lets the cluster settle. Gives the broken promise, or "".
   std::string Finish();

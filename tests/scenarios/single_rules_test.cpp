@@ -65,7 +65,6 @@ class OneChunk : public testing::Test {
     pb::ReadRequest request = RequestFor(client_, reader_, buffer, buffer.shares.front());
     request.set_detour(&node != keepers_.front());
     request.set_at(Raw(at));
-    request.set_has_sentry(true);  // So that the node need not ask a peer.
     const auto reply =
         co_await client_.caller().Call<ReadMethod>(node.address, request, Now() + 400ms);
     co_return reply.ok() && !reply->cells.empty() ? Letters(reply->cells.span()) : "";
@@ -74,7 +73,7 @@ class OneChunk : public testing::Test {
     return {static_cast<char>(cells.front()), static_cast<char>(cells.back())};
   }
 
-  // They hear no more of the log, but their leases last for a while yet.
+  // They hear no more of the log.
   void Lag(const std::vector<Machine*>& nodes) {
     scenario_.Hold([this, nodes](const Message& m) {
       if (m.Calls<CopyImageMethod>()) return holds_copies_ && m.to == nodes.front()->host;
@@ -102,7 +101,7 @@ class OneChunk : public testing::Test {
   std::vector<std::byte> out_ = std::vector<std::byte>(4 * kValueBytes);
 };
 
-TEST_F(OneChunk, AnOwnerDoesNotVouchWhileAWriteMayHaveCommitted) {
+TEST_F(OneChunk, AHelperThatLagsWithTheOwnerGivesNoOldCells) {
   Machine& helper = *Helpers()[Helpers().front() == &committer_ ? 1 : 0];
   Write('a');
   ASSERT_EQ(Ask(helper), "aa");
@@ -186,18 +185,7 @@ TEST_F(OneChunkBehindARelay, ARelayThatLagsEndsNoBarrier) {
   EXPECT_NE(Ask(*keepers_.front()), "aa");
 }
 
-class OneChunkUnderALongLease : public OneChunk {
- protected:
-  static NodeOptions WithLongLease() {
-    NodeOptions options = Nodes();
-    options.lease = 3 * options.failure_timeout;
-    return options;
-  }
-  OneChunkUnderALongLease() : OneChunk(WithLongLease()) {}
-};
-
-TEST_F(OneChunkUnderALongLease, AnOwnerThatIsCutOffStopsAnsweringBeforeWritesGoOn) {
-  // A sentry is cut off with them, or else the reader could use no lease at all.
+TEST_F(OneChunk, AnOwnerThatIsCutOffStopsAnsweringBeforeWritesGoOn) {
   const std::vector<std::string> island{"reader", keepers_.front()->host,
                                         Helpers()[Helpers().front() == &committer_ ? 1 : 0]->host};
   scenario_.KeepReading(scenario_.AddUser("reader"), chunk_, 20ms);
@@ -211,7 +199,7 @@ TEST_F(OneChunkUnderALongLease, AnOwnerThatIsCutOffStopsAnsweringBeforeWritesGoO
       world_.network().Cut(inside, other);
       world_.network().Cut(other, inside);
     }
-    if (inside == "reader") world_.RunFor(10s);  // It tries sentries until it finds that one.
+    if (inside == "reader") world_.RunFor(10s);
   }
   EXPECT_EQ(scenario_.Await(scenario_.Write(writer, chunk_)).message(), "");
   world_.RunFor(200ms);

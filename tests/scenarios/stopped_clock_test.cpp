@@ -113,78 +113,43 @@ TEST_P(StoppedClock, AUserWhoWasRevokedMeanwhileIsNotServed) {
   pause.scenario.Release();
 }
 
-// Counts the calls of a method, and lets them pass.
-template <typename M>
-void Count(Scenario& scenario, int& calls) {
-  scenario.Hold([&calls](const Message& m) {
-    calls += m.Calls<M>() ? 1 : 0;
-    return false;
-  });
-}
-
-TEST(SecondClock, ACalmReadCostsNoTripBetweenNodesHoweverSeldomItComes) {
+TEST(Freshness, ACalmReadCostsNoBarrierHoweverSeldomItComes) {
   Pause pause(false);
   Scenario& scenario = pause.scenario;
   User& local = pause.RegularOnTheOwnersMachine();
-  int questions = 0;
-  Count<LeaseLeftMethod>(scenario, questions);
+  const std::int64_t before = scenario.Total("barrier_reads");
   for (User* reader : {&pause.regular, &pause.newcomer, &local}) {
     for (int i = 0; i < 5; ++i) {
       scenario.world.RunFor(5s);
       EXPECT_TRUE(scenario.Await(scenario.Read(*reader, pause.chunk)).ok());
     }
   }
-  EXPECT_EQ(questions, 0);
-  scenario.Release();
+  EXPECT_EQ(scenario.Total("barrier_reads"), before);
 }
 
-TEST(SecondClock, ASilentSentryCostsOneShortWait) {
+TEST(Freshness, ASilentOrLateNotaryCostsNoWaitAndNoBarrier) {
   Pause pause(false);
   Scenario& scenario = pause.scenario;
-  std::string silent;
-  scenario.Hold([&](const Message& m) {
-    if (silent.empty() && m.Calls<ConfirmMethod>()) silent = m.to;
-    return m.Calls<ConfirmMethod>() && m.to == silent;
-  });
-  for (const Duration limit : {50ms, 5ms, 5ms}) {
-    const Duration began = scenario.world.now();
-    EXPECT_TRUE(scenario.Await(scenario.Read(pause.regular, pause.chunk)).ok());
-    EXPECT_LT(scenario.world.now() - began, limit);
+  const std::int64_t before = scenario.Total("barrier_reads");
+  const std::vector<Machine*> notaries = scenario.Notaries();
+  ASSERT_EQ(notaries.size(), 3);
+  for (const Duration delay : {Duration::max(), Duration(1s)}) {
+    for (const Machine* notary : notaries) {
+      const bool is_its_own = notary == pause.owner;
+      scenario.world.datagrams().detain = [=](const Process& from, const Process& to) {
+        return from.host() == notary->host && (&from == &to) == is_its_own ? delay : Duration{};
+      };
+      for (int i = 0; i < 3; ++i) {
+        const Duration began = scenario.world.now();
+        EXPECT_TRUE(scenario.Await(scenario.Read(pause.regular, pause.chunk)).ok());
+        EXPECT_LT(scenario.world.now() - began, 5ms);
+      }
+    }
   }
-  EXPECT_NE(silent, "");
-  scenario.Release();
+  EXPECT_EQ(scenario.Total("barrier_reads"), before);
 }
 
-TEST(SecondClock, ALatePeerCostsNoSecondQuestionAndNoBarrier) {
-  Pause pause(false);
-  Scenario& scenario = pause.scenario;
-  scenario.world.RunFor(2s);
-  int questions = 0;
-  int barriers = 0;
-  scenario.Hold([&](const Message& m) {
-    pb::FollowRequest follow;
-    barriers += m.from == pause.owner->host && m.Calls<FollowMethod>() &&
-                follow.ParseFromString(m.envelope.body) &&
-                follow.wait() == pb::FollowRequest::WAIT_BARRIER;
-    questions += m.Calls<LeaseLeftMethod>() ? 1 : 0;
-    return m.Calls<LeaseLeftMethod>();
-  });
-  // As a client asks that has no sentry.
-  std::vector<std::byte> out(4 * kValueBytes);
-  const Reader& reader = *pause.regular.handle.reader;
-  ReadBuffer buffer(reader.layout(), {&pause.chunk, 1}, out.data());
-  Client& client = scenario.testbed.client;
-  const pb::ReadRequest request = RequestFor(client, reader, buffer, buffer.shares.front());
-  const auto reply = scenario.world.Run(
-      client.caller().Call<ReadMethod>(pause.owner->address, request, Now() + 400ms));
-  ASSERT_TRUE(reply.ok());
-  EXPECT_EQ(reply->message.unconfirmed_at(), 0);
-  EXPECT_EQ(questions, 1);
-  EXPECT_EQ(barriers, 0);
-  scenario.Release();
-}
-
-// A reader on one node's machine holds one of that node's chunks under a lease.
+// A reader on one node's machine holds one of that node's chunks.
 struct Holder {
   // Each letter is one node's machine, and its kernel.
   explicit Holder(std::string_view machines, std::string_view kernels = "",
@@ -269,7 +234,7 @@ struct Holder {
 // Nothing asks where the reader is, so this stands for a container or a second address too.
 bool HeldCellsSurvivePause() { return Holder("abcd").SurvivesOverwrite(); }
 
-// The edit waits out the lease, but the node is not expelled.
+// The node is not expelled.
 bool HeldCellsSurviveDrop() {
   Holder holder("abcd", "", {.failure_timeout = 5s}, /*index=*/3);
   EXPECT_NE(&holder.scenario.Committer(), &holder.node);  // Its successor would expel it.
@@ -297,7 +262,7 @@ TEST(StoppedMachine, ItsReadersHoldCellsAndGetNoOldOnes) { EXPECT_TRUE(HeldCells
 
 TEST(StoppedMachine, ItsReadersGetNoDroppedCells) { EXPECT_TRUE(HeldCellsSurviveDrop()); }
 
-TEST(StoppedMachine, ContainersWithNamesOfTheirOwnAreNotEachOthersSentries) {
+TEST(StoppedMachine, ContainersWithNamesOfTheirOwnDoNotMakeAQuorum) {
   EXPECT_TRUE(Holder("abcde", "xxxyz").SurvivesOverwrite());
 }
 
@@ -336,16 +301,11 @@ TEST(OneMachine, ANodeThatIsPausedAloneGivesNoOldCells) {
   EXPECT_TRUE(holder.SurvivesOverwrite());
 }
 
-TEST(OneMachine, KeepsItsLeasesAtNoCost) {
+TEST(OneMachine, ItsReadersHoldCellsWithNoBarrier) {
   Holder holder("aaa", "xxx");
-  int words = 0;
-  holder.scenario.Hold([&](const Message& m) {
-    words += m.Calls<ConfirmMethod>() || m.Calls<LeaseLeftMethod>() ? 1 : 0;
-    return false;
-  });
+  const std::int64_t before = holder.scenario.Total("barrier_reads");
   EXPECT_EQ(holder.Poll(), 30);
-  EXPECT_EQ(words, 0);
-  holder.scenario.Release();
+  EXPECT_EQ(holder.scenario.Total("barrier_reads"), before);
 }
 
 // Two nodes of one machine wake together, and hear only each other and a reader elsewhere.
@@ -359,9 +319,12 @@ bool NodesOfOneMachineGiveFreshCells() {
   };
   for (Process* process : paused) process->Freeze();
   scenario.Hold([&](const Message& m) {
-    if (m.from == "remote") return !is_paused(m.to);  // So that the node has to ask a peer.
+    if (m.from == "remote") return !is_paused(m.to);  // So that it asks only them.
     return is_paused(m.from) != is_paused(m.to) && m.to != "remote";
   });
+  scenario.world.datagrams().detain = [&](const Process& from, const Process& to) {
+    return is_paused(from.host()) != is_paused(to.host()) ? Duration::max() : Duration{};
+  };
   EXPECT_TRUE(scenario.Await(scenario.Write(*holder.writer, holder.chunk)).ok());
   for (const Process* process : paused)
     scenario.world.network().Cut(process->host(), SimLogStore::kHost);
@@ -369,6 +332,7 @@ bool NodesOfOneMachineGiveFreshCells() {
   const Future<Status> read = scenario.Read(remote, holder.chunk);
   scenario.world.RunFor(400ms);
   scenario.Release();
+  scenario.world.datagrams().detain = nullptr;
   scenario.world.network().HealAll();
   std::ignore = scenario.Await(read);
   return scenario.Finish().empty();
@@ -381,18 +345,16 @@ TEST(StoppedMachine, ItsNodesDoNotConfirmEachOther) {
 #ifdef UPWELL_SABOTAGE
 TEST(Sabotage, StoppedClock) {
   const absl::Cleanup mend = [] { active_sabotage.clear(); };
-  for (const char* bug : {"trust-own-clock", "ignore-peer-position"}) {
-    active_sabotage = bug;
+  active_sabotage = "ignore-marks";
+  {
     Pause pause(false);
-    EXPECT_FALSE(pause.ReadsFresh(pause.regular)) << bug;
+    EXPECT_FALSE(pause.ReadsFresh(pause.regular));
   }
-  active_sabotage = "no-alarm-at-expulsion";
   EXPECT_FALSE(HeldCellsSurvivePause());
-  active_sabotage = "no-alarm-at-edit";
-  EXPECT_FALSE(HeldCellsSurviveDrop());
-  active_sabotage = "keep-alarms-of-one-machine";
   EXPECT_FALSE(CellsHeldBeforeAJoinSurvivePause());
-  active_sabotage = "trust-own-machine";
+  active_sabotage = "drop-without-note";
+  EXPECT_FALSE(HeldCellsSurviveDrop());
+  active_sabotage = "hear-one-notary";
   EXPECT_FALSE(NodesOfOneMachineGiveFreshCells());
 }
 #endif

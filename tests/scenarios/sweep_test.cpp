@@ -69,7 +69,9 @@ class Sweep : public testing::Test {
   void Read(Job& job, const std::vector<Box>& boxes) {
     std::vector<std::byte> cells(BytesOf(job.reader->layout(), boxes));
     Do([&]() -> Task<Status> {
-      if (job.ahead->TakeNow(boxes, std::ssize(cells), {}, Now())) co_return Status();
+      const Testimony said =
+          co_await AskIfAny(*user_.client, job.ahead->QuestionFor(boxes, FreshShape::kNone));
+      if (job.ahead->TakeNow(boxes, std::ssize(cells), {}, said, Now())) co_return Status();
       const auto ticket = job.ahead->Claim(boxes, Now());
       co_return (co_await job.ahead->Read(*user_.client, ticket, boxes, cells, {})).status();
     });
@@ -83,12 +85,6 @@ class Sweep : public testing::Test {
       world_.RunFor(pace_.Between({think - spread, think + spread}));
     }
     return job.reader->stats();
-  }
-  std::int64_t Total(const std::string& counter) {
-    std::int64_t total = 0;
-    auto status = world_.Run(GetStatus(scenario_.testbed.client));
-    for (NodeStatus& node : status->nodes) total += node.counters[counter];
-    return total;
   }
 
   Scenario scenario_{Scenario::Nodes(4)};
@@ -140,10 +136,10 @@ TEST_P(Paces, AReadTakesAtMostFiveMessages) {
   const auto [think, jitter, least_already_there] = std::get<0>(GetParam());
   pace_ = Dice(std::get<1>(GetParam()));
   const std::int64_t steps = think > 10s ? kSteps / 4 : kSteps;
-  const std::int64_t before = Total("requests");
+  const std::int64_t before = scenario_.Total("requests");
   const ReaderStats stats = ReadAll(think, jitter, steps);
-  const std::int64_t messages = Total("requests") - before;
-  EXPECT_LE(messages, 5 * steps + 20);  // Some open the sessions.
+  const std::int64_t messages = scenario_.Total("requests") - before;
+  EXPECT_LE(messages, 5 * steps + 20);
   EXPECT_GE(stats.already_there * kSteps / steps, least_already_there);
 }
 
@@ -156,7 +152,7 @@ INSTANTIATE_TEST_SUITE_P(
                                      Job{8s, 0.001, 95}, Job{60s, 0.001, 85}),
                      testing::Range(1, 5)));
 
-TEST_F(Sweep, ASlowJobKeepsItsLeasesWhereItWouldNoticeTheWait) {
+TEST_F(Sweep, ASlowJobFetchesAheadWhereItWouldNoticeTheWait) {
   world_.network().conditions.latency = {5ms, 5ms};
   EXPECT_GE(ReadAll(2s, 0.3).already_there, 85);
 }
@@ -221,7 +217,12 @@ TEST_F(Sweep, AStreamMayBeReadOutOfOrder) {
   for (std::int64_t step = 0; step < kSteps; ++step) {
     world_.RunFor(20ms);
     const std::span box(&boxes[step ^ 3], 1);
-    there += stream.ahead->TakeNextNow(FreshShape::kNone, user_.process.Now(), box) ? 1 : 0;
+    Do([&]() -> Task<Status> {
+      const Testimony said =
+          co_await AskIfAny(*user_.client, stream.ahead->QuestionFor(box, FreshShape::kNone));
+      there += stream.ahead->TakeNextNow(FreshShape::kNone, said, Now(), box) ? 1 : 0;
+      co_return Status();
+    });
   }
   EXPECT_EQ(there, kSteps);
 }
@@ -238,8 +239,9 @@ TEST_F(LongChunks, TheirNextStepNeverWaitsForAReader) {
   ASSERT_TRUE(stream.ahead->Declare({&next, 1}, user_.process.Now()).ok());
   world_.RunFor(50ms);
   user_.process.Pause();
+  const std::int64_t before = scenario_.Total("notes");
   EXPECT_LT(Write(next), 50ms);
-  EXPECT_EQ(Total("lease_recalls"), 0);
+  EXPECT_EQ(scenario_.Total("notes"), before);
 }
 
 }  // namespace

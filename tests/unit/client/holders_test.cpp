@@ -75,11 +75,11 @@ class HoldersTest : public testing::Test {
       holders_.NoteAdvice(layout_, chunk, advice, ReaderId{reader}, now_);
   }
   // The nodes that a thousand readers ask.
-  std::set<NodeId> Asked(const ChunkKey& chunk, bool wants_lease = false) {
+  std::set<NodeId> Asked(const ChunkKey& chunk) {
     std::set<NodeId> nodes;
     for (std::uint64_t reader = 1; reader <= 1000; ++reader) {
       nodes.insert(
-          holders_.Choose(map_, {}, layout_, {}, chunk, wants_lease, ReaderId{reader}, now_)->node);
+          holders_.Choose(map_, {}, layout_, {}, chunk, ReaderId{reader}, now_)->node);
     }
     return nodes;
   }
@@ -111,7 +111,6 @@ TEST_F(HoldersTest, AWideTileShedsOnlyToHoldersThatHaveItsCopies) {
   Advise(Chunk(0), 4);
   const std::set<NodeId> holders = Asked(Chunk(0));
   EXPECT_EQ(holders.size(), 4);
-  EXPECT_EQ(Asked(Chunk(0), true), std::set{NodeId{1}});
   for (const NodeId node : holders)
     holders_.NoteAnswer(node, node == NodeId{1} ? 0.9999 : 0, 1ms, false, now_);
   std::set<NodeId> others = holders;
@@ -123,7 +122,7 @@ TEST_F(HoldersTest, CrowdsForTwoVariablesShareOnlyTwoHelpersAndLeaveTheMembersAl
   std::set<NodeId> all;
   for (const std::uint32_t variable : {0, 1}) {
     Advise(Chunk(0, variable), 8, true);
-    all.merge(Asked(Chunk(0, variable), true));
+    all.merge(Asked(Chunk(0, variable)));
   }
   EXPECT_EQ(all.size(), 14) << "only those that stand in for the two members may be shared";
   EXPECT_GT(*all.begin(), NodeId{2});

@@ -32,13 +32,13 @@ TEST(ConfigFile, TakesEachKindOfValue) {
     memory = "256GB"
     founders = 64
     helper_nodes = false
-    lease = 0)"));
+    flush_time = 0)"));
   ASSERT_TRUE(settings.ok());
   EXPECT_THAT(settings->etcd, ElementsAre("a:2379", "b:2379"));
   EXPECT_EQ(settings->node.memory_bytes, 256'000'000'000);
   EXPECT_EQ(settings->node.founders, 64);
   EXPECT_FALSE(settings->node.helper_nodes);
-  EXPECT_EQ(settings->node.lease, 0s);
+  EXPECT_EQ(settings->node.flush_time, 0s);
 }
 
 TEST(ConfigFile, LetsAHostOverrideTheRest) {

@@ -1,4 +1,4 @@
-// By default no clock is trusted, so no pause gives old cells, whatever it stops or drops.
+// No clock is trusted, so no pause gives old cells, whatever it stops or drops.
 #include <gtest/gtest.h>
 
 #include "scenarios/scenario.h"
@@ -7,20 +7,10 @@
 namespace upwell::sim {
 namespace {
 
-enum class Founded : std::uint8_t { kByDefault, kWithLeases };
-
-NodeOptions WithLease(Duration lease) {
-  NodeOptions options = Scenario::Nodes(5);
-  options.lease = lease;
-  return options;
-}
-
-// Its nodes run with the default setting. A reader has fetched one chunk ahead.
-class NoLeases : public testing::TestWithParam<Founded> {
+// Each node has restarted once. A reader has fetched one chunk ahead.
+class Pauses : public testing::TestWithParam<int> {
  protected:
-  NoLeases() {
-    // As an upgrade from 0.3.0 does, whose default was to take leases.
-    scenario.cluster.node_options().lease = NodeOptions().lease;
+  Pauses() {
     for (Machine& machine : scenario.cluster.machines) {
       scenario.cluster.Kill(machine, 0s);
       scenario.world.RunFor(2s);
@@ -58,36 +48,26 @@ class NoLeases : public testing::TestWithParam<Founded> {
     return scenario.Finish();
   }
 
-  Scenario scenario{
-      WithLease(GetParam() == Founded::kWithLeases ? Scenario::kLease : NodeOptions().lease)};
+  Scenario scenario{Scenario::Nodes(5)};
   User& reader = scenario.AddUser("reader");
   std::shared_ptr<ProcessCommons> process = std::make_shared<ProcessCommons>();
 };
-INSTANTIATE_TEST_SUITE_P(InACluster, NoLeases,
-                         testing::Values(Founded::kByDefault, Founded::kWithLeases));
+INSTANTIATE_TEST_SUITE_P(WithEachOtherMachine, Pauses, testing::Range(1, 5));
 
-TEST_P(NoLeases, APausedReaderThatLosesPacketsGetsNoOldCells) {
+TEST_F(Pauses, APausedReaderThatLosesPacketsGetsNoOldCells) {
   EXPECT_EQ(ReadAfterPause({&reader.process}), "");
 }
 
-TEST_P(NoLeases, MachinesThatArePausedTogetherGiveNoOldCells) {
+TEST_P(Pauses, MachinesThatArePausedTogetherGiveNoOldCells) {
   reader.handle.ahead = nullptr;
   const Machine* owner = scenario.Keepers().front();
-  const Machine* second = scenario.Keepers().back();
-  std::vector<Process*> paused{&reader.process, owner->process};
-  // With it goes the machine that would back its lease, or else the second member.
-  const auto map = reader.client->view().map();
-  const auto node = std::ranges::find(map->nodes(), owner->address, &ClusterMap::Node::address);
-  const std::optional<NodeId> sentry = reader.client->sentries().For(NodeId{node->id()});
-  for (const Machine& machine : scenario.cluster.machines) {
-    if (sentry ? machine.address == map->Find(*sentry)->address() : &machine == second)
-      paused.push_back(machine.process);
-  }
+  const Machine& other = scenario.cluster.machines[(owner->index + GetParam()) % 5];
+  const std::vector<Process*> paused{&reader.process, owner->process, other.process};
   scenario.world.Run(scenario.testbed.Flush());
   EXPECT_EQ(ReadAfterPause(paused), "");
 }
 
-TEST_P(NoLeases, ADropThatOneReaderHasMetIsMetByEveryOther) {
+TEST_F(Pauses, ADropThatOneReaderHasMetIsMetByEveryOther) {
   reader.handle.ahead = nullptr;
   std::array<Box, 2> owned;  // By the committer, and by the one that is made to lag.
   const Machine* lagging = nullptr;
