@@ -281,7 +281,7 @@ class Node {
   Notary notary_{log_, options_, world_.runtime, barriers_};
   Notes notes_{log_, caller_, counters_, follower_, notary_};
   Freshness freshness_{log_, world_.runtime, barriers_, notary_};
-  AccessControl access_{log_, barriers_};
+  AccessControl access_{log_, barriers_, freshness_};
   Relay relay_{log_, options_, follower_, barriers_,
                [this](MemberId member) { mover_.OnVouched(member); }};
   Appender appender_{log_,     options_,  world_.runtime, world_.log, caller_,

@@ -5,7 +5,7 @@
 
 #include "base/sabotage.h"
 #include "log/users.h"
-#include "node/replica/barriers.h"
+#include "node/replica/freshness.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "wire/ahead_methods.h"
@@ -18,7 +18,8 @@ Result<Rights> RightsOf(const LogState& state, const Account& account);
 
 class AccessControl {
  public:
-  AccessControl(const LogView& log, Barriers& barriers) : log_(log), barriers_(barriers) {}
+  AccessControl(const LogView& log, Barriers& barriers, Freshness& freshness)
+      : log_(log), barriers_(barriers), freshness_(freshness) {}
 
   // For `Server::Options`.
   Task<Result<Account>> FindUser(std::string token);
@@ -38,12 +39,18 @@ class AccessControl {
     const Account& account = call.from->account;
     // The log judges a commit at its own position, and its writer must hear the verdict.
     if constexpr (std::is_same_v<M, CommitMethod>) co_return co_await handler;
-    if constexpr (kNeedsBarrier<M>) {
-      if (!Sabotaged("serve-revoked-user")) UPWELL_CO_TRY(co_await barriers_.Pass());
-    }
     Subject subject;
     if constexpr (requires { request.array(); }) subject.array = ArrayId{request.array()};
     if constexpr (requires { request.snapshot(); }) subject.snapshot = request.snapshot();
+    // The first two learn of revocations by themselves. The others hold no data, and are what finds
+    // the way round a node that is cut off.
+    if (kIsOneOf<M, ReadMethod, AwaitStepMethod, MapMethod, StatusMethod> ||
+        Sabotaged("serve-revoked-user")) {
+    } else if (kIsOneOf<M, HintMethod, AwaitWritesMethod, ReportUseMethod>) {
+      UPWELL_CO_TRY(co_await freshness_.Await(subject.array, StepSpan::Entry()));
+    } else {
+      UPWELL_CO_TRY(co_await barriers_.Pass());
+    }
     if (!Check(account, subject).ok()) UPWELL_CO_TRY(co_await CheckAfresh(account, subject));
     auto answer = co_await handler;
     // A combined write is a commit too, so a denial must mean that it never began.
@@ -57,18 +64,13 @@ class AccessControl {
 
  private:
   template <typename M, typename... Others>
-  static constexpr bool kIsNoneOf = (!std::is_same_v<M, Others> && ...);
-  // To learn of revocations. The first two do so by themselves. The others give no data, and some
-  // are what finds the way round a node that is cut off.
-  template <typename M>
-  static constexpr bool kNeedsBarrier =
-      kIsNoneOf<M, ReadMethod, AwaitStepMethod, MapMethod, StatusMethod, HintMethod,
-                AwaitWritesMethod, ReportUseMethod>;
+  static constexpr bool kIsOneOf = (std::is_same_v<M, Others> || ...);
 
   Task<Status> CheckAfresh(const Account& account, const Subject& subject);
 
   const LogView& log_;
   Barriers& barriers_;
+  Freshness& freshness_;
 };
 
 }  // namespace upwell
