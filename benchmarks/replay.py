@@ -23,6 +23,7 @@ from driver.clients import Plan, Steps, serve
 from driver.figures import report, whole_steps
 from driver.store import Store
 from driver.upwell_store import Upwell, UpwellAttached, UpwellOverTls
+from driver.upwell_troubled import UpwellInUse, UpwellOnSlowEtcd
 from support.archive import Archive
 from support.command import Json
 from support.values import LAND
@@ -36,6 +37,8 @@ STORES: dict[str, type[Store]] = {
     "tiledb": peers.TileDB,
     "upwell": Upwell,
     "upwell-attached": UpwellAttached,
+    "upwell-in-use": UpwellInUse,
+    "upwell-slow-etcd": UpwellOnSlowEtcd,
     "upwell-tls": UpwellOverTls,
     "zarr": peers.Zarr,
 }

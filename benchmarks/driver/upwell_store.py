@@ -16,6 +16,7 @@ from driver.store import Handle, Store
 
 class Upwell(Store):
     settings: tuple[str, ...] = ()
+    credentials: Path | None = None  # The clients'.
 
     def start(self, *flags: object) -> None:
         flags += (*command.shape_flags(self.cluster), *self.settings)
@@ -40,7 +41,7 @@ class Upwell(Store):
     def connect(self, processes: int) -> None:
         import upwell
 
-        self.connection = upwell.connect(self.address)
+        self.connection = upwell.connect(self.address, credentials=self.credentials)
         self.frozen: Any = None
         self.lock = threading.Lock()
 

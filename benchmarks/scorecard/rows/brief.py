@@ -88,6 +88,10 @@ OURS = (Figure("stall", "%", limit=0.02, at_most=0.04), *COSTS)
 THEIRS = (Figure("stall", "%"), *COSTS)
 ROWS = [
     Row("main", partial(main_job, UPWELL), OURS),
+    Row("main/in-use", partial(main_job, ("--store=upwell-in-use",)), OURS, on_request=True),
+    Row(
+        "main/slow-etcd", partial(main_job, ("--store=upwell-slow-etcd",)), THEIRS, on_request=True
+    ),
     Row("main/no-land", partial(main_job, (*UPWELL, "--land=0")), OURS, on_request=True),
     Row("main/peer", partial(main_job, PEER), THEIRS, on_request=True),
     Row("main/told-peer", partial(main_job, (*PEER, "--declared")), THEIRS, on_request=True),
