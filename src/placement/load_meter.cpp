@@ -59,7 +59,8 @@ LoadMeter::Spread LoadMeter::Note(const Layout& layout, ChunkKey chunk, ReaderId
                                   std::int64_t bytes, Spread chosen, MonotonicTime now) {
   const double load = (kRequestBytes + static_cast<double>(bytes)) * WeightAt(now);
   load_ += load;
-  // The mean lags behind a burst.
+  // The mean lags behind a burst. A crowd that is spread already brings each node about as much.
+  if (chosen.crowded) mean_ += load;
   const double mean = std::max(mean_, load_ / nodes_);
   Spread advice;
   if (layout.shard_strides[layout.order_dim] == 0) {
