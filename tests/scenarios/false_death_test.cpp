@@ -14,14 +14,21 @@
 namespace upwell::sim {
 namespace {
 
+enum class Victim : std::uint8_t { kNotary, kOther };
+
 struct FalseDeath {
   // If the array `has_grown`, step 2 is there, but nobody has written it.
-  explicit FalseDeath(bool has_grown = true) {
+  explicit FalseDeath(Victim kind, bool has_grown = true) {
     const Transaction grow{.edits = {edit::Resize{scenario.array.id, {has_grown ? 3 : 2, 10, 16}}}};
     EXPECT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, grow)).ok());
     scenario.world.RunFor(2400ms);
     std::int64_t column = 0;
-    while (scenario.Keepers(0, column).front() == &scenario.Committer()) ++column;
+    const std::vector<Machine*> notaries = scenario.Notaries();
+    const auto suits = [&](const Machine* owner) {
+      return owner != &scenario.Committer() &&
+             (std::ranges::count(notaries, owner) > 0) == (kind == Victim::kNotary);
+    };
+    while (!suits(scenario.Keepers(0, column).front())) ++column;
     cells = {{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
     victim = scenario.Keepers(0, column).front();
     reader = &scenario.AddUser(victim->host);
@@ -52,6 +59,7 @@ struct FalseDeath {
       ReadBuffer buffer(handle.layout(), {&box, 1}, out.data());
       pb::ReadRequest request = RequestFor(*reader->client, handle, buffer, buffer.shares.front());
       request.set_shape_version(options.shape_version);
+      request.set_any_steps(options.any_steps);
       const auto reply =
           co_await reader->client->caller().Call<ReadMethod>(victim->address, request, kNever);
       if (reply.ok()) {
@@ -72,16 +80,16 @@ struct FalseDeath {
   User* reader = nullptr;
 };
 
-bool ReaderSeesNewCells() {
-  FalseDeath story;
+bool ReaderSeesNewCells(Victim kind) {
+  FalseDeath story(kind);
   const std::vector written(story.cells.cell_count() * kValueBytes, std::byte{7});
   story.cells[0] = {2, 3};
   EXPECT_TRUE(story.Strike({.writes = {{story.scenario.array.id, story.cells, written}}}));
   return story.Read(story.cells, {}).cells == written;
 }
 
-bool ReaderSeesNewLength(bool has_grown, int earlier_reads = 0) {
-  FalseDeath story(has_grown);
+bool ReaderSeesNewLength(Victim kind, bool has_grown, int earlier_reads = 0) {
+  FalseDeath story(kind, has_grown);
   const ReadOptions known{story.reader->handle.reader->array()->facts()->info.shape_version};
   for (int i = 0; i < earlier_reads; ++i) EXPECT_TRUE(story.Read(story.cells, known).status.ok());
   const bool quick = story.Strike({.edits = {edit::Resize{story.scenario.array.id, {4, 10, 16}}}});
@@ -89,18 +97,22 @@ bool ReaderSeesNewLength(bool has_grown, int earlier_reads = 0) {
   return story.Read(story.cells, known).status.code() == Code::kShapeChanged;
 }
 
-TEST(FalseDeath, HidesNoNewCells) { EXPECT_TRUE(ReaderSeesNewCells()); }
+class FalseDeaths : public testing::TestWithParam<Victim> {};
+INSTANTIATE_TEST_SUITE_P(OnAndOffThePanel, FalseDeaths,
+                         testing::Values(Victim::kNotary, Victim::kOther));
 
-TEST(FalseDeath, HidesNoNewStep) { EXPECT_TRUE(ReaderSeesNewLength(true)); }
+TEST_P(FalseDeaths, HideNoNewCells) { EXPECT_TRUE(ReaderSeesNewCells(GetParam())); }
 
-TEST(FalseDeath, HidesNoFirstGrowth) {
-  EXPECT_TRUE(ReaderSeesNewLength(false));
-  EXPECT_TRUE(ReaderSeesNewLength(false, 50));
+TEST_P(FalseDeaths, HideNoNewStep) { EXPECT_TRUE(ReaderSeesNewLength(GetParam(), true)); }
+
+TEST_P(FalseDeaths, HideNoFirstGrowth) {
+  EXPECT_TRUE(ReaderSeesNewLength(GetParam(), false));
+  EXPECT_TRUE(ReaderSeesNewLength(GetParam(), false, 50));
 }
 
-TEST(FalseDeath, MisleadsNoWaitForAStep) {
+TEST_P(FalseDeaths, MisleadNoWaitForAStep) {
   for (const bool publishes : {true, false}) {
-    FalseDeath story;
+    FalseDeath story(GetParam());
     const std::uint64_t array = story.scenario.array.id;
     const Transaction publish{.edits = {edit::Publish{array, 1}}};
     if (!publishes)
@@ -119,31 +131,30 @@ TEST(FalseDeath, MisleadsNoWaitForAStep) {
   }
 }
 
-TEST(FalseDeath, CostsAnArrayThatNeverGrowsOnlyAFewBarriers) {
-  FalseDeath story(false);
-  const ReadOptions known{story.reader->handle.reader->array()->facts()->info.shape_version};
-  const auto barriers_after_more_reads = [&](Duration pause) {
-    for (int i = 0; i < 200; ++i) {
-      EXPECT_TRUE(story.Read(story.cells, known).status.ok());
-      if (pause > 0ms) story.scenario.world.RunFor(pause);
-    }
-    story.scenario.AwaitWhole();
-    return story.scenario.testbed.node_counters["barrier_reads"];
-  };
-  // Without a pause, chance would decide how many more overtake the lease's record.
-  const auto while_warming_up = barriers_after_more_reads(10ms);
-  EXPECT_LE(while_warming_up, 4);
-  EXPECT_EQ(barriers_after_more_reads(0ms), while_warming_up);
+TEST_P(FalseDeaths, HideNoOverwrite) {
+  FalseDeath story(GetParam());
+  const std::vector written(story.cells.cell_count() * kValueBytes, std::byte{7});
+  EXPECT_TRUE(story.Strike({.writes = {{story.scenario.array.id, story.cells, written}}}));
+  EXPECT_EQ(story.Read(story.cells, {}).cells, written);
+}
+
+TEST_P(FalseDeaths, CostNoBarrierToAReadThatNeedsNoLength) {
+  FalseDeath story(GetParam(), false);
+  const ReadOptions known{
+      .shape_version = story.reader->handle.reader->array()->facts()->info.shape_version,
+      .any_steps = true};
+  for (int i = 0; i < 400; ++i) EXPECT_TRUE(story.Read(story.cells, known).status.ok());
+  EXPECT_EQ(story.scenario.Total("barrier_reads"), 0);
 }
 
 #ifdef UPWELL_SABOTAGE
 TEST(Sabotage, FalseDeath) {
   const absl::Cleanup mend = [] { active_sabotage.clear(); };
   active_sabotage = "notaries-cover-new-steps";
-  EXPECT_FALSE(ReaderSeesNewCells());
+  EXPECT_FALSE(ReaderSeesNewCells(Victim::kOther));
   active_sabotage = "notaries-cover-length";
-  EXPECT_FALSE(ReaderSeesNewLength(true));
-  EXPECT_FALSE(ReaderSeesNewLength(false, 50));
+  EXPECT_FALSE(ReaderSeesNewLength(Victim::kOther, true));
+  EXPECT_FALSE(ReaderSeesNewLength(Victim::kOther, false, 50));
 }
 #endif
 

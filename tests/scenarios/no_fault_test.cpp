@@ -47,14 +47,13 @@ Task<Status> CheckTile(Client& client, std::int64_t tile, std::string cells) {
 }
 
 class NoFault : public testing::TestWithParam<Crowd> {};
-INSTANTIATE_TEST_SUITE_P(
-    , NoFault,
-    testing::Values(Crowd{"FastLinks", 8, 130e6, 0},
-                                     Crowd{"FastLinksAndStarvedClients", 8, 130e6, 48},
-                                     Crowd{"SlowLinks", 8, 10e6, 0},
-                                     Crowd{"SlowLinksAndStarvedClients", 8, 10e6, 48},
-                                     Crowd{"FourNodesOnVerySlowLinks", 4, 3e6, 0}),
-    [](const auto& test) { return test.param.name; });
+INSTANTIATE_TEST_SUITE_P(, NoFault,
+                         testing::Values(Crowd{"FastLinks", 8, 130e6, 0},
+                                         Crowd{"FastLinksAndStarvedClients", 8, 130e6, 48},
+                                         Crowd{"SlowLinks", 8, 10e6, 0},
+                                         Crowd{"SlowLinksAndStarvedClients", 8, 10e6, 48},
+                                         Crowd{"FourNodesOnVerySlowLinks", 4, 3e6, 0}),
+                         [](const auto& test) { return test.param.name; });
 
 TEST_P(NoFault, NoCallFailsNoNodeIsTakenOutAndLittleTravelsTwice) {
   const Crowd& crowd = GetParam();

@@ -26,19 +26,24 @@ class Pauses : public testing::TestWithParam<int> {
   }
   void TearDown() override { process->client = nullptr; }
 
-  // They miss an overwrite, and for a moment after they wake they reach only each other.
+  // They miss an overwrite, and for a moment after they wake they reach only each other. If they
+  // have most of the panel, the overwrite is refused.
   std::string ReadAfterPause(const std::vector<Process*>& paused) {
     std::vector<std::string> hosts{SimLogStore::kHost, "writer"};
     for (const Machine& machine : scenario.cluster.machines) hosts.push_back(machine.host);
     User& writer = scenario.AddUser("writer");
+    const std::vector<Machine*> notaries = scenario.Notaries();
+    std::int64_t seats = 0;
     for (Process* process : paused) {
+      seats += std::ranges::count(notaries, process, &Machine::process);
       process->Freeze();
       for (const std::string& host : hosts) {
         if (std::ranges::count(paused, host, &Process::host) == 0)
           scenario.world.network().Cut(host, process->host());
       }
     }
-    EXPECT_EQ(scenario.Await(scenario.Write(writer, scenario.one_chunk)).message(), "");
+    EXPECT_EQ(scenario.Await(scenario.Write(writer, scenario.one_chunk)).code(),
+              seats < 2 ? Code::kOk : Code::kUnavailable);
     const Future<Status> read = scenario.Read(reader, scenario.one_chunk);
     for (Process* process : paused) process->Resume();
     scenario.world.RunFor(300ms);

@@ -153,7 +153,9 @@ std::string OwnerMissesTheNote() {
   std::erase(notaries, &stage.scenario.Committer());
   while (stage.scenario.Keepers(0, column).front() != notaries.front()) ++column;
   stage.Fetch({{0, 1}, {0, 2}, {2 * column, 2 * column + 2}});
-  stage.scenario.Hold([owner = notaries.front()->host](const Message& m) { return m.Calls<NoteMethod>() && m.to == owner; });
+  stage.scenario.Hold([owner = notaries.front()->host](const Message& m) {
+    return m.Calls<NoteMethod>() && m.to == owner;
+  });
   stage.Edit(edit::Remove{"ocean"});
   return stage.IsThere() ? "read after removal" : "";
 }

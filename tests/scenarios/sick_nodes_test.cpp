@@ -266,12 +266,12 @@ void Wall(Ward& ward) {
   ward.network.Cut(ward.scenario.Committer().host, ward.patient->host);
 }
 
-TEST(Crash, ANewStepDoesNotWaitForTheLeasesOfTheDead) {
+TEST(Crash, ANewStepDoesNotWaitForTheDead) {
   EXPECT_LT(WriteAfter(Kill, false, true), 250ms);
   EXPECT_LT(WriteAfter(Kill, true, true), 250ms);
 }
 
-TEST(Silence, ANewStepWaitsForTheVerdictButNotForTheLease) {
+TEST(Silence, ANewStepWaitsOnlyForTheVerdict) {
   EXPECT_LT(WriteAfter([](Ward& w) { w.scenario.cluster.PowerOff(*w.patient, 1h); }, false, true),
             1400ms);
 }
@@ -300,7 +300,10 @@ TEST(SlowCommitter, IsReplacedWithoutItsOwnVerdict) {
   }
 }
 
-TEST(Crash, AnOverwriteDoes) { EXPECT_GT(WriteAfter(Kill, false, false), 1s); }
+TEST(Crash, AnOverwriteDoesNotWaitForTheDead) {
+  EXPECT_LT(WriteAfter(Kill, false, false), 250ms);
+  EXPECT_LT(WriteAfter(Kill, true, false), 250ms);
+}
 
 // The timeout counts from the last heartbeat, which came up to an eighth of it before.
 TEST(Crash, IsNotProvedByARefusal) { EXPECT_GT(WriteAfter(Wall, false, true), 875ms); }

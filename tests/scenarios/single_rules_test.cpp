@@ -186,8 +186,14 @@ TEST_F(OneChunkBehindARelay, ARelayThatLagsEndsNoBarrier) {
 }
 
 TEST_F(OneChunk, AnOwnerThatIsCutOffStopsAnsweringBeforeWritesGoOn) {
-  const std::vector<std::string> island{"reader", keepers_.front()->host,
-                                        Helpers()[Helpers().front() == &committer_ ? 1 : 0]->host};
+  // One notary is cut off with them. notaries_test.cpp has the story with two.
+  const std::vector<Machine*> notaries = scenario_.Notaries();
+  std::vector<Machine*> companions = Helpers();
+  std::erase_if(companions, [&](Machine* other) {
+    return other == &committer_ ||
+           std::ranges::count(notaries, other) == std::ranges::count(notaries, keepers_.front());
+  });
+  const std::vector<std::string> island{"reader", keepers_.front()->host, companions.at(0)->host};
   scenario_.KeepReading(scenario_.AddUser("reader"), chunk_, 20ms);
   User& writer = scenario_.AddUser("writer");
   world_.RunFor(200ms);

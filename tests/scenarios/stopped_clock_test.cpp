@@ -284,14 +284,19 @@ TEST(StoppedMachine, ThatIsAloneIsNotReplacedByNewcomers) {
 }
 
 // Newcomers that come later do not even start, for want of a member that has seen the log's end.
-TEST(StoppedMachine, ThatIsAloneIsNotReplacedByNewcomersThatHaveJustRegistered) {
+TEST(StoppedMachine, ThatIsAloneGivesNoOldCellsOnceNewcomersHaveTakenOver) {
   Holder holder("aa");
   holder.scenario.world.Run(holder.scenario.testbed.Flush());
   holder.AddTwoMachines();
   for (int i = 0; i < 2; ++i) holder.scenario.AwaitRecord(&pb::Record::has_register_member);
   holder.scenario.world.RunFor(100ms);
-  EXPECT_TRUE(holder.SurvivesPause(
-      [&] { EXPECT_FALSE(holder.scenario.LogsWithin(20s, &pb::Record::has_lead)); }));
+  EXPECT_TRUE(holder.SurvivesPause([&] {
+    Scenario& scenario = holder.scenario;
+    User& writer = scenario.AddUser("writer2");  // It knows the newcomers.
+    Task<Status> drop = scenario.testbed.witness.Drop(*writer.client, scenario.array, 1);
+    EXPECT_EQ(scenario.Await(Scenario::Start(writer, std::move(drop))).message(), "");
+    scenario.world.RunFor(20s);
+  }));
 }
 
 // As when one container is checkpointed.

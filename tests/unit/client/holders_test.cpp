@@ -20,7 +20,7 @@ NodeId AskedAfterAHedge(Duration since_last_answer) {
   Holders holders;
   holders.NoteAnswer(NodeId{1}, 0, 1ms, false, now - since_last_answer);
   holders.NoteOvertaken(NodeId{1}, now);
-  return holders.Choose(*ClusterMap::Decode(message), {}, {}, ShardId{0}, {}, false, {}, now)->node;
+  return holders.Choose(*ClusterMap::Decode(message), {}, {}, ShardId{0}, {}, {}, now)->node;
 }
 
 TEST(Holders, ASilentNodeIsPassedOver) { EXPECT_EQ(AskedAfterAHedge(100ms), NodeId{2}); }
@@ -78,8 +78,7 @@ class HoldersTest : public testing::Test {
   std::set<NodeId> Asked(const ChunkKey& chunk) {
     std::set<NodeId> nodes;
     for (std::uint64_t reader = 1; reader <= 1000; ++reader) {
-      nodes.insert(
-          holders_.Choose(map_, {}, layout_, {}, chunk, ReaderId{reader}, now_)->node);
+      nodes.insert(holders_.Choose(map_, {}, layout_, {}, chunk, ReaderId{reader}, now_)->node);
     }
     return nodes;
   }

@@ -280,6 +280,8 @@ class StreamTest : public ScriptedCluster {
     ASSERT_TRUE(world_.Run(Declare(boxes)).ok());
     world_.RunFor(1s);
   }
+  // Of one byte each.
+  std::int64_t BlocksFetched() { return reader_->stats().ahead_bytes; }
 
   ReadAhead stream_{reader_, ReadAhead::Kind::kDeclared, sim::FetcherFor(*client_)};
 };
@@ -295,7 +297,8 @@ TEST_F(StreamTest, ABlockFetchedEarlyIsCheckedWhenItIsTaken) {
 
 TEST_F(StreamTest, FetchesABoundedNumberOfBlocksAhead) {
   DeclareAndFetch(std::vector<Box>(500, {{0, 1}}));
-  EXPECT_GT(node(1).reads.size(), 4);
+  EXPECT_GT(BlocksFetched(), 4);
+  EXPECT_LT(BlocksFetched(), 50);
   EXPECT_LT(node(1).reads.size(), 50);
   for (int i = 0; i < 500; ++i) ASSERT_EQ(NextValue(), 0);
 }
@@ -306,12 +309,12 @@ TEST_F(StreamTest, TheFirstBlockGoesAloneAndTheRestFollowUnasked) {
   world_.RunFor(50ms);
   EXPECT_EQ(node(1).reads.size(), 1);
   world_.RunFor(1s);
-  EXPECT_GT(node(1).reads.size(), 4);
+  EXPECT_GT(BlocksFetched(), 4);
 }
 
-TEST_F(StreamTest, BlocksWithoutALeaseAreNotTakenAtOnce) {
+TEST_F(StreamTest, BlocksWithoutTestimonyAreNotTakenAtOnce) {
   DeclareAndFetch({{{0, 1}}, {{1, 2}}});
-  EXPECT_FALSE(stream_.TakeNextNow(FreshShape::kNone, {}));
+  EXPECT_FALSE(stream_.TakeNextNow(FreshShape::kNone, {}, {}));
   EXPECT_EQ(NextValue(), 0);
 }
 
