@@ -1,5 +1,6 @@
 """Drives the `upwell` command, and the processes of a cluster that it started."""
 
+import collections
 import contextlib
 import fcntl
 import json
@@ -115,11 +116,23 @@ class LocalCluster:
         return [name for name in names if name.startswith(("node", "etcd")) and self.pid(name)]
 
 
+_reservations = collections.deque()
+
+
 def free_ports(count):
-    """The first of `count` consecutive free ports, below those that the kernel or `up` hand out."""
+    """The first of `count` consecutive free ports, below those that the kernel or `up` hand out.
+
+    A test's ports also look free while its processes are stopped. So a named socket keeps each
+    from other tests, until this process has asked 32 times more.
+    """
     while True:
         first = random.SystemRandom().randrange(2000, 10000 - count)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as names:
             for port in range(first, first + count):
-                sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
+                names.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0upwell-test-{port}")
+                with socket.socket() as probe:
+                    probe.bind(("127.0.0.1", port))
+            _reservations.append(names.pop_all())
+            if len(_reservations) > 32:
+                _reservations.popleft().close()
             return first
