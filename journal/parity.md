@@ -61,8 +61,8 @@ damaged never enters a set, or parity would later put the damage back over a res
 `upwell evict --tier disk` waits until all have been read, and fails if that cannot go on.
 
 At first ordinary eviction did not wait, so it could drop the last sound copy of a chunk. Holding the cache still until all packs have parity would take
-hours, or for ever in a full archive. So an owner first checks just the blocks that it has cached, which needs no room, and evicts those last until then.
-Three gaps are left. A growing journal may take such a block's room, as in 0.4.0. A node checks only the shards that it owns. And damage may come between the check and the parity.
+hours, or for ever in a full archive. So an owner first checked just the blocks that it had cached, which needs no room, and evicted those last until then.
+That left three gaps, and [one rule](bug-last-copy-evicted.md#between-an-upgrade-and-parity) replaced it.
 
 ## What a tester then found
 
@@ -87,4 +87,4 @@ Stories about lost cells turn parity off, or spoil it too, so that one object st
 The fault test that damages the archive now restores the bytes. It used to flip them back, which would damage a pack that had been mended.
 
 **Not covered.** Without the latest pulse, nodes wait until an operator creates it, since they cannot tell that from an older copy of the archive.
-An object that hangs is waited for, and not rebuilt, since it may be on tape with the rest of its set. A folder in an object's place must be removed by hand before the object can be stored again.
+An object that hangs is waited for, and not rebuilt, since it may be on tape with the rest of its set.

@@ -157,14 +157,14 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
 
 }  // namespace
 
-// Versions, batches and array ids jump past all that the lost log can have given out. So nothing
-// that a disk, a client or a stray node remembers can pass for something new.
 Task<Status> NoteMissing(Runtime& runtime, Archive& archive, const LogState& point,
                          std::vector<std::string>& damage) {
   UPWELL_CO_TRY(co_await NoteMissingObjects(runtime, archive, point, damage));
   co_return co_await NoteMissingManifests(runtime, archive, *point.catalog, damage);
 }
 
+// Versions, batches and array ids jump past all that the lost log can have given out. So nothing
+// that a disk, a client or a stray node remembers can pass for something new.
 LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, RecoveredNodes nodes) {
   const Version start = FirstVersionOfEra(era);
   state.found.set_era(era);
