@@ -68,3 +68,13 @@ The simulated archive now counts parity itself, so those bounds do not rest on t
 | `test_a_step_goes_to_the_archive_about_once` | It left parity out. | Parity is 95 and 98% of the rest, since each flush makes only small packs. | The old limit on the rest. Parity may be as much again, and a seventh for joining. It has a cluster of its own, so other tests' uploads do not count. |
 | `AnyWindow.LetsACommitStandUntilShortlyBeforeItEnds` | It accepted "not now", and then a commit. | The first answer is the commit, in all 40 cases. | Only the first answer counts. |
 | `test_a_failed_chunk_is_an_error_in_gdal` | Either of two HTTP codes would do in place of the chunk's name. | GDAL names the chunk at `/zarr`, and gives only the code at the new `/gdal`. | `/zarr` needs the name, as before, and `/gdal` the code of that very fault. |
+
+The same model read the replacement of `Parity.ACachedChunkOfADamagedOlderPackIsFoundEvenInAFullArchive`. It allows the repair ten more seconds, which bounds no promise, since the block is now kept meanwhile.
+It is stricter about the loss, since it first tries to evict that block.
+
+Two more tests stopped doing their job when caches began to wait for parity, and when a folder in an object's place became harmless.
+
+| Test | Why | Now |
+| --- | --- | --- |
+| `Sabotage.KeepCacheOfAnotherLife` | Its write came so soon after a start that no cache took it, since the old blocks still awaited parity. | It waits for that. Two wrong guesses at the cause stayed too, since they take luck out of it: the caches outlast the power cut, and both lives give the write the same version. |
+| `test_a_recovery_from_a_backup_gives_that_backup_whatever_was_tried_before` | A folder in the new point's place no longer fails the first try. | etcd refuses that try's log. The test then goes on with none, one and both copies of the new point. |

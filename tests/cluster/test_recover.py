@@ -9,6 +9,7 @@ import subprocess
 import numpy as np
 import pytest
 from harness import BINARY, upwell, wait_until
+from test_etcd_limits import give_etcd_a_flag
 from test_etcd_restarts import Stepper
 
 from upwell import PermissionDenied
@@ -110,7 +111,10 @@ def test_going_back_to_a_backup_lists_the_writes_since_an_earlier_recovery(make_
     assert upwell("recover", "--dir", cluster.dir, "--losses").stdout in report
 
 
-def test_a_recovery_from_a_backup_gives_that_backup_whatever_was_tried_before(cluster, tmp_path):
+@pytest.mark.parametrize("points", [0, 1, 2])
+def test_a_recovery_from_a_backup_gives_that_backup_whatever_was_tried_before(
+    cluster, tmp_path, points
+):
     sea, archive = create(cluster.connect(), "sea"), cluster.dir / "archive"
     for value, day in enumerate(["monday", "tuesday"], 1):
         sea[:] = value
@@ -125,12 +129,14 @@ def test_a_recovery_from_a_backup_gives_that_backup_whatever_was_tried_before(cl
     assert archive_of(cluster) == before
     shutil.rmtree(archive)
 
-    # This fails the try at its last step in the archive, after the copy and the new life's pulse.
-    obstacle = archive / f"recovery/{1 << 48:020}"
-    obstacle.mkdir(parents=True)
-    assert upwell(*words, tmp_path / "tuesday", check=False).returncode == 1
+    # The try fails at its very end, as etcd refuses the new log.
+    with pytest.MonkeyPatch.context() as patch:
+        give_etcd_a_flag("--max-request-bytes=500", tmp_path, patch)
+        assert upwell(*words, tmp_path / "tuesday", check=False).returncode == 1
     assert list(archive.glob("cluster/*-*"))
-    obstacle.rmdir()
+    first, second = sorted(archive.glob(f"recovery/{1 << 48:020}*"))
+    for copy in [second, first][points:]:  # As if it had failed just before those.
+        copy.unlink()
     upwell(*words, tmp_path / "monday")
     cluster.up()
     np.testing.assert_array_equal(cluster.connect().open("sea")[:], 1)

@@ -6,6 +6,7 @@
 #include "base/sabotage.h"
 #include "client/catalog/admin.h"
 #include "client/catalog/snapshots.h"
+#include "node/archive/archive_names.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
 
@@ -138,11 +139,24 @@ std::string BackupIsRestoredTwice() {
     for (const char* life : {"first", "second"}) {
       if (!world.Run(testbed.RestoreBackup())) break;
       User& user = scenario.AddUser(life);
+      world.RunFor(10s);  // A cache replaces no block until it knows of its parity.
+      // Each life's write then gets the same version, however many records its start took.
+      for (Version at{}; Raw(at) < Raw(FirstVersionOfEra(EraOf(at))) + 200;) {
+        const edit::SetAttributes edit{.array = scenario.array.id, .set = {{"title", "1"}}};
+        at = *world.Run(Commit(testbed.client, {.edits = {edit}}));
+      }
       EXPECT_TRUE(scenario.Await(scenario.Write(user, scenario.whole_step)).ok());
       world.Run(testbed.Flush());
       EXPECT_TRUE(world.Run(Evict(testbed.client, false)).ok());
       EXPECT_TRUE(scenario.Await(scenario.Read(user, scenario.whole_step)).ok());
       world.RunFor(30s);  // For the caches to save their listings.
+      // A cache syncs nothing, so the next restore's power cut would otherwise mostly empty it.
+      for (Machine& machine : scenario.cluster.machines) {
+        for (const FileEntry& entry : machine.disk.entries()) {
+          FileImage& file = machine.disk.file(entry.name);
+          file.Sync(file.Mark(), machine.disk.on_durable);
+        }
+      }
       user.process.Kill();
     }
     if (const auto violation = testbed.witness.Verdict()) return violation->kind;
