@@ -340,7 +340,12 @@ def test_a_port_that_is_taken_costs_no_member(cluster):
     before = etcd_identities(cluster)
     cluster.kill("etcd-2")
     port = json.loads((cluster.dir / "cluster.json").read_text())["etcd"][1]["peer_port"]
-    with socket.create_server(("127.0.0.1", port)):
+
+    def take_port():  # A dying process lets go of its lock before its sockets.
+        with contextlib.suppress(OSError):
+            return socket.create_server(("127.0.0.1", port))
+
+    with wait_until(take_port):
         assert "in use" in upwell("up", "--dir", cluster.dir, check=False).stderr
     cluster.up()
     assert etcd_identities(cluster) == before

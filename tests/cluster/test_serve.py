@@ -1,6 +1,5 @@
 """`upwell serve`: who may read through it, and that no failure passes for fill."""
 
-import re
 import shutil
 import ssl
 import sys
@@ -139,7 +138,8 @@ def test_a_failed_chunk_is_an_error_in_gdal(cluster, server, fault, tmp_path, pa
     for settings in ({}, {"GDAL_HTTP_USERAGENT": "QGIS/3"}):
         failed = server.gdal(path, tmp_path / "raw", **settings)
         assert failed.returncode != 0
-        assert re.search(r"public/sst/0\.0|HTTP response code: (410|500)", failed.stderr)
+        code = f"HTTP response code: {410 if fault is drop else 500}"
+        assert ("public/sst/0.0" if path.startswith("/zarr") else code) in failed.stderr
 
 
 def test_an_address_stays_ended_after_a_restart(cluster, server):
