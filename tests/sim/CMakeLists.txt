@@ -28,23 +28,22 @@ if(UPWELL_SABOTAGE)
           cover-overwritten-steps
           forget-decided-ids
           forget-snapshots
-          ignore-intents
-          keep-recalled-leases
+          ignore-marks
           keep-written-steps-covered
-          lease-despite-intent
+          notaries-cover-new-steps
+          overwrite-without-note
           release-before-archived
           reuse-tickets
+          revoke-without-note
           serve-revoked-user
           serve-stale-cache
           skip-asking
           skip-barrier
           skip-missing-piece
           skip-second-round
-          skip-settle
           skip-sync
           trust-old-cover
-          unknown-as-unavailable
-          write-under-lease)
+          unknown-as-unavailable)
     add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --catch ${bug})
     set_tests_properties(Sabotage.${bug} PROPERTIES LABELS sabotage)
   endforeach()

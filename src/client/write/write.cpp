@@ -69,6 +69,9 @@ class Attempt {
         reservations_(client, id_, goal == Goal::kPrepare || change.message.has_share()),
         staging_(client, change, id_, retry_) {}
 
+  // Why the committer last put it off, if it has.
+  const std::string& held_back() const { return held_back_; }
+
   // Gives nothing if the change came too late, and may start again under a new id. One that has
   // had to give way `queues` for its room before it sends anything.
   Task<std::optional<Result<Version>>> Run(bool queues) {
@@ -109,6 +112,7 @@ class Attempt {
   MonotonicTime tried_at_;
   const WriteId id_;
   Retry retry_;
+  std::string held_back_;
   Reservations reservations_;
   Staging staging_;
 };
@@ -233,7 +237,8 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
             {Code::kUnavailable, "the commit was delayed past the write window"});
       case pb::CommitResponse::VERDICT_NOT_NOW:
         doubt_.TurnedDown();
-        retry_.NoteObstacle({Code::kUnavailable, response->message()});
+        held_back_ = response->message();
+        retry_.NoteObstacle({Code::kUnavailable, held_back_});
         if (response->ranks_arrived() > ranks_arrived_) retry_.NoteProgress();
         ranks_arrived_ = std::max(ranks_arrived_, response->ranks_arrived());
         if (last_archived_ > 0 && response->last_archived() > last_archived_) retry_.NoteProgress();
@@ -333,11 +338,13 @@ Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal go
   std::optional<Retry> giving_way;
   Duration longest_pause = kFirstGiveWayPause;
   const Retry patience(client);  // One that the committer holds back expires too.
+  std::string held_back;
   for (int overtaken = 0; overtaken < kMaxIds || !patience.expired();) {
     Attempt attempt(client, change, goal, in_doubt != nullptr ? *in_doubt : unwatched, id);
     auto outcome = co_await attempt.Run(gave_way > 0);
     if (!outcome) {
       ++overtaken;
+      held_back = attempt.held_back();
       continue;
     }
     if (outcome->code() != Code::kNoSpace) co_return *std::move(outcome);
@@ -351,6 +358,8 @@ Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal go
     co_await SleepUntil(std::min(Now() + pause, giving_way->deadline()));
     longest_pause = std::min(2 * longest_pause, kLastGiveWayPause);
   }
+  if (!held_back.empty())
+    co_return Error(Code::kUnavailable, "could not commit within the write window: {}", held_back);
   co_return Status(Code::kUnavailable,
                    "the write took longer than the cluster's write window each time; split it");
 }

@@ -123,6 +123,11 @@ Task<> Testbed::Drain(Machine& machine) {
     // A recovered log does not know the nodes that came after its recovery point.
     if (node != nullptr) {
       pb::AdminRequest request;
+      if (machine.dead) {
+        request.set_dead(node->id());
+        co_await Administer(request);
+        request.Clear();
+      }
       request.set_drain(node->id());
       co_await Administer(request);
     }
