@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/sabotage.h"
+
 namespace upwell {
 namespace {
 
@@ -54,7 +56,7 @@ Task<Testimony> NotaryCaller::Inquire(Question question, Duration patience) {
     nonce_ = runtime_.Random();
     tasks_.Spawn(Listen());
   }
-  const std::uint64_t nonce = ++nonce_;
+  const std::uint64_t nonce = Sabotaged("reuse-nonce") && open_.empty() ? 0 : ++nonce_;
   MonotonicTime now = Now();
   Open open{Inquiry(question, *socket_, nonce, now)};
   open_[nonce] = &open;

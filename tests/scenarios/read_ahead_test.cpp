@@ -335,7 +335,7 @@ struct Story {
 };
 
 const std::vector<Story> kStories{
-    {"Overwrite", Overwrite, {"overwrite-without-note", "ignore-marks"}},
+    {"Overwrite", Overwrite, {"overwrite-without-note", "ignore-marks", "mark-last-version"}},
     {"OverwriteWithNoDatagrams", OverwriteWithNoDatagrams, {"skip-asking"}},
     {"ReaderHearsOnlyNotaries", ReaderHearsOnlyNotaries, {"ignore-marks"}},
     {"ReaderIsCutOff", ReaderIsCutOff, {"skip-asking"}},

@@ -51,6 +51,10 @@ Scenario::Scenario(const NodeOptions& options, std::uint64_t seed, const ArraySp
       testbed(world, {options}),
       cluster(testbed.cluster),
       array(testbed.witness.AddArray(spec, kValueBytes, 4)) {
+  if (options.release.level < kNewestLevel) {
+    cluster.node_options().release = options.release;
+    for (Machine& machine : cluster.machines) cluster.Kill(machine, 0s);
+  }
   AwaitWhole();
   world.Run(testbed.OpenArrays());
   const Status wrote =

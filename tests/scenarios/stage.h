@@ -19,10 +19,10 @@ struct Stage {
   }
 
   explicit Stage(const NodeOptions& options = Scenario::Nodes(3), const std::string& token = "",
-                 const std::string& host = "reader")
-      : scenario(options) {
+                 const std::string& host = "reader", std::uint64_t seed = 1)
+      : scenario(options, seed) {
     if (!token.empty()) {
-      const upwell::User user{.name = token, .read = {""}};
+      const upwell::User user{.name = token, .read = {scenario.array.spec.name}};
       UPWELL_CHECK(world.Run(AddUser(scenario.testbed.client, user, token)).ok());
     }
     reader = &scenario.AddUser(host, {.token = token});

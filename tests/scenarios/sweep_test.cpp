@@ -124,6 +124,63 @@ TEST_F(Sweep, WhatWasAnnouncedAndNotPassedIsToldToNewOwners) {
   });
 }
 
+// A job sweeps through the middle steps, and every call to the log takes 100 ms.
+class SlowLog : public Sweep {
+ protected:
+  SlowLog() { scenario_.cluster.log.conditions.latency = {50ms, 50ms}; }
+
+  // Meanwhile `change(0)`, `change(1)` and so on are committed, one after another.
+  void ExpectNoWait(const std::function<Transaction(std::int64_t)>& change) {
+    Job job = Open();
+    Read(job, {Steps(0, kSteps)});  // From the archive.
+    job = Open();
+    std::int64_t commits = 0;
+    const auto commit = [&]() -> Task<> {
+      for (;; ++commits) {
+        const Transaction next = change(commits);
+        EXPECT_EQ((co_await Commit(scenario_.testbed.client, next)).status().message(), "");
+      }
+    };
+    Scope committing;
+    committing.Spawn(commit());
+    for (std::int64_t step = 40; step < 90; ++step, world_.RunFor(40ms)) {
+      const Duration began = world_.now();
+      Read(job, {Steps(step, step + 1)});
+      EXPECT_LT(world_.now() - began, 2ms) << step;
+    }
+    EXPECT_GE(commits, 9);
+    EXPECT_GE(job.reader->stats().already_there, 45);
+    EXPECT_EQ(scenario_.Total("barrier_reads"), 0);
+  }
+  Transaction WriteOf(std::int64_t step) {
+    return {.writes = {{id_, Steps(step, step + 1), cells_}}};
+  }
+
+  const std::vector<std::byte> cells_ = std::vector(kStepBytes, std::byte{1});
+};
+
+TEST_F(SlowLog, ASweepDoesNotNoticeNewSteps) {
+  ExpectNoWait([&](std::int64_t i) {
+    Transaction append = WriteOf(kSteps + i);
+    append.edits = {edit::Resize{id_, {kSteps + 21 + i, -1, -1}}, edit::Publish{id_, kSteps + i}};
+    return append;
+  });
+}
+
+TEST_F(SlowLog, ASweepDoesNotNoticeOverwritesOfEarlierSteps) {
+  ExpectNoWait([&](std::int64_t i) { return WriteOf(i % 40); });
+}
+
+TEST_F(SlowLog, ASweepDoesNotNoticeOverwritesOnBothSidesOfIt) {
+  ExpectNoWait([&](std::int64_t i) { return WriteOf(i % 2 == 0 ? i % 40 : 90 + i / 2 % 10); });
+}
+
+TEST_F(SlowLog, ASweepDoesNotNoticeAWindowThatMovesBehindIt) {
+  ExpectNoWait([&](std::int64_t i) -> Transaction {
+    return {.edits = {edit::Retain{id_, 70}, edit::Publish{id_, 70 + i}}};
+  });
+}
+
 struct Job {
   Duration think;
   double jitter;

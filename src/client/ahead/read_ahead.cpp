@@ -290,6 +290,8 @@ Task<Result<ReadAhead::Block>> ReadAhead::Take(Client& client, Ticket ticket, Fr
   } else {
     slice.slowest = Tier::kMemory;
   }
+  if (Sabotaged("ask-newest-panel") && slice.attested.panel)
+    slice.attested.panel = client.view().panel();
   const auto question =
       state_->With([&](SliceQueue& /*queue*/) { return QuestionFor(slice, shape); });
   Testimony testimony;

@@ -202,7 +202,9 @@ Task<> Appender::NoteOrLeaveOut(pb::Batch& batch) {
 // One also takes the place of a batch with a change that has outlived the write window.
 Task<Status> Appender::Write(pb::Batch batch) {
   const std::uint64_t number = log_.state().last_batch + 1;
-  co_await NoteOrLeaveOut(batch);
+  std::optional<Disturbance> unnoted;
+  if (Sabotaged("note-after-append")) unnoted = DisturbanceBy(batch, log_.state());
+  if (!unnoted) co_await NoteOrLeaveOut(batch);
   if (batch.records().empty()) co_return Status();
   const MonotonicTime began = Now();
   std::string bytes = batch.SerializeAsString();
@@ -223,6 +225,7 @@ Task<Status> Appender::Write(pb::Batch batch) {
     if (stored.code() == Code::kLimitExceeded) fits = stored.status();
     if (Now() > began + options_.failure_timeout) trouble_ = stored.status();
     if (stored.ok() && *stored) {
+      if (unnoted && !unnoted->records.empty()) std::ignore = co_await notes_.Give(*unnoted);
       replica_.Apply(number, Bytes::Copy(bytes));
     } else if (!stored.ok() || !(co_await follower_.DirectBarrier()).ok()) {
       co_await Sleep(kRetryDelay);

@@ -47,7 +47,8 @@ Task<> Notary::Run() {
   for (;;) {
     co_await barriers_.passed().Wait();
     const std::scoped_lock lock(mutex_);
-    marks_.Raise(kEveryArray, StepSpan::Whole(), Version{log_.state().panel.since()});
+    if (!Sabotaged("overlook-new-panel"))
+      marks_.Raise(kEveryArray, StepSpan::Whole(), Version{log_.state().panel.since()});
     answers_until_ =
         barriers_.fresh_at() + std::max(kLongestOutOfTouch, options_.failure_timeout / 2);
   }
@@ -105,7 +106,7 @@ bool Notary::Respond(std::span<std::byte> bytes, MonotonicTime now) {
   if (datagram.is_answer() || !datagram.IsSealed(key)) return false;
   {
     const std::scoped_lock lock(mutex_);
-    if (now >= answers_until_) return false;
+    if (now >= answers_until_ && !Sabotaged("answer-out-of-touch")) return false;
     datagram.mark = marks_.Highest(datagram.array, datagram.steps);
   }
   datagram.token = token_;

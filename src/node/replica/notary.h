@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "base/sabotage.h"
 #include "node/common/options.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
@@ -46,7 +47,8 @@ class Notary {
   const NodeOptions& options_;
   Runtime& runtime_;
   Barriers& barriers_;
-  const std::uint64_t token_ = runtime_.Random() | 1U;
+  const std::uint64_t token_ =
+      (Sabotaged("keep-token") ? Checksum(options_.listen) : runtime_.Random()) | 1U;
   const NotaryKeys keys_{options_.peer_token};
   std::vector<std::uint64_t> locks_;  // As in `pb::Notary`.
 

@@ -12,7 +12,7 @@ namespace upwell {
 Task<Status> Notes::Give(const Disturbance& disturbance) {
   UPWELL_CO_TRY(trouble_);
   pb::NoteRequest note;
-  note.set_mark(Raw(log_.state().version) + 1);
+  note.set_mark(Raw(log_.state().version) + (Sabotaged("mark-last-version") ? 0 : 1));
   for (const auto& [array, steps] : disturbance.steps) {
     pb::NoteRequest::Steps& out = *note.add_steps();
     out.set_array(Raw(array));

@@ -31,6 +31,11 @@ TEST(PersistentMap, EveryCopyActsAsAMapOfItsOwn) {
               Entries(expected.lower_bound(key), expected.end()));
     ASSERT_EQ(other.contains(key), expected.contains(key));
     ASSERT_EQ(other.find(key) != other.end(), expected.contains(key));
+    Entries visited;
+    map.ForEachNotIn(other, [&](int k, int value) { visited.emplace_back(k, value); });
+    Entries differing;
+    std::ranges::set_difference(model, expected, std::back_inserter(differing));
+    ASSERT_EQ(visited, differing);
   }
 }
 
@@ -38,8 +43,9 @@ struct Counted {
   explicit Counted(int& copies) : count(&copies) {}
   Counted(const Counted& other) : count(other.count) { ++*count; }
   Counted& operator=(const Counted&) = default;
+  bool operator==(const Counted& /*other*/) const { return ++*count > 0; }
 
-  int* count;
+  int* count;  // Of copies and comparisons.
 };
 
 TEST(PersistentMap, AChangeToACopyCopiesOnlyOnePath) {
@@ -51,6 +57,21 @@ TEST(PersistentMap, AChangeToACopyCopiesOnlyOnePath) {
     map.Set(key, Counted(copies));
     if (key % 3 == 0) map.Erase(key / 2);
     ASSERT_LE(copies, 64) << key;
+  }
+}
+
+TEST(PersistentMap, ComparingCopiesSkipsWhatTheyShare) {
+  int comparisons = 0;
+  PersistentMap<int, Counted> map;
+  for (int key = 0; key < 65'536; ++key) map.Set(key, Counted(comparisons));
+  for (int key = 0; key < 65'536; key += 97) {
+    auto copy = map;
+    copy.Erase(key);
+    comparisons = 0;
+    std::vector<int> visited;
+    map.ForEachNotIn(copy, [&](int k, const Counted& /*value*/) { visited.push_back(k); });
+    ASSERT_EQ(visited, std::vector{key});
+    ASSERT_LE(comparisons, 64) << key;
   }
 }
 

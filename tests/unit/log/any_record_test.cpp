@@ -2,7 +2,9 @@
 #include <random>
 
 #include "base/limits.h"
+#include "log/breadth.h"
 #include "log/catalog_writer.h"
+#include "log/disturbance.h"
 #include "log/prepared.h"
 #include "log/source_rules.h"
 #include "unit/log/test_log.h"
@@ -389,6 +391,60 @@ TEST(AnyRecord, IsRefusedWithoutTraceOrLeavesAStateThatCanBeStored) {
     writes += log.machine.unarchived().size();
   }
   EXPECT_GT(writes, 100) << "the records no longer reach the rules for writes";
+}
+
+// Whether a read of the step, or a wait for it, that succeeded before must now have another
+// outcome.
+bool ReadsOtherwise(const ArrayEntry& before, const ArrayEntry* after, std::int64_t step) {
+  if (after == nullptr) return true;
+  std::vector<std::int64_t> shape = after->spec.shape;
+  const int order = before.layout->order_dim;
+  shape[order] = std::min(shape[order], before.spec.shape[order]);
+  return shape != before.spec.shape || after->spec.name != before.spec.name ||
+         after->spec.fill_value != before.spec.fill_value ||
+         after->steps.restarts != before.steps.restarts || SettledSteps(*after) <= step ||
+         DigestOf(after->source.get()) != DigestOf(before.source.get()) ||
+         after->dropped.Covers(step, step + 1) ||
+         (before.published.Covers(step, step + 1) && !after->published.Covers(step, step + 1));
+}
+
+bool Writes(const CommittedWrite* write, const ArrayEntry& array, std::int64_t step) {
+  return write != nullptr && std::ranges::any_of(write->parts, [&](const auto& part) {
+           if (part.array->id() != array.id() || part.box.cell_count() == 0) return false;
+           const Range& steps = part.box[array.layout->order_dim];
+           return steps.start <= step && step < steps.stop;
+         });
+}
+
+TEST(AnyBatch, ChangesNoSettledStepThatItsDisturbanceLeavesOut) {
+  int changes = 0;
+  for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    TestLog log(kShards);
+    RecordMaker maker(log, seed);
+    for (int i = 0; i < 200 && !HasFailure(); ++i) {
+      pb::Batch batch;
+      ASSERT_TRUE(batch.ParseFromString(log.BatchOf(maker.Next())));
+      while (batch.records_size() <= i % 8) *batch.add_records() = maker.Next();
+      const std::shared_ptr<const Catalog> before = log.state().catalog;
+      std::map<ArrayId, StepSpan> noted = DisturbanceBy(batch, log.state()).steps;
+      const auto check = [&](const AppliedRecord& applied) {
+        for (const auto& [id, array] : before->arrays) {
+          const auto after = log.state().catalog->Find(id);
+          for (std::int64_t step = 0; step < std::min<std::int64_t>(SettledSteps(*array), 20);
+               ++step) {
+            if (array->dropped.Covers(step, step + 1) ||
+                !(ReadsOtherwise(*array, after.get(), step) || Writes(applied.write, *array, step)))
+              continue;
+            ++changes;
+            EXPECT_TRUE(noted.contains(kEveryArray) || noted[id].Covers({step, step + 1}))
+                << "seed " << seed << ", batch " << i << ", step " << step;
+          }
+        }
+      };
+      ASSERT_TRUE(log.machine.Apply(batch.SerializeAsString(), check).ok());
+    }
+  }
+  EXPECT_GT(changes, 1000) << "the records no longer reach settled steps";
 }
 
 }  // namespace

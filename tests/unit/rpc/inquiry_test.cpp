@@ -1,0 +1,103 @@
+#include "rpc/inquiry.h"
+
+#include <gtest/gtest.h>
+
+namespace upwell {
+namespace {
+
+// A question to the notaries with the tokens 1, 2 and 3, which has been sent once.
+class InquiryTest : public testing::Test, private DatagramSocket {
+ protected:
+  static constexpr std::uint64_t kPanel = 77;
+  static constexpr StepSpan kSteps{4, 8};
+
+  InquiryTest() { inquiry_.Send({}); }
+
+  static std::shared_ptr<Panel> MakePanel() {
+    auto panel = std::make_shared<Panel>();
+    panel->card.set_id(kPanel);
+    panel->card.set_key_id(5);
+    panel->card.set_key(NotaryKeys("secret").KeyOf(5));
+    for (const std::uint64_t token : {1, 2, 3}) panel->card.add_seats()->set_token(token);
+    return panel;
+  }
+  NotaryDatagram AnswerOf(std::uint64_t token, std::uint64_t mark = 0) const {
+    NotaryDatagram answer = sent_.front();
+    answer.token = token;
+    answer.mark = Version{mark};
+    answer.Seal(question_.panel->card.key());
+    return answer;
+  }
+  bool IsDoneAfter(const NotaryDatagram& answer) {
+    inquiry_.Hear(answer, {});
+    return inquiry_.done();
+  }
+
+  std::vector<NotaryDatagram> sent_;
+  const Question question_{MakePanel(), ArrayId{9}, kSteps};
+  Inquiry inquiry_{question_, *this, /*nonce=*/1000, {}};
+
+ private:
+  void Send(std::span<const Endpoint> /*to*/, std::span<const std::byte> datagram) override {
+    std::ranges::copy(datagram, sent_.emplace_back().bytes().begin());
+  }
+  bool Receive(std::span<std::byte> /*datagram*/) override { return false; }
+};
+
+TEST_F(InquiryTest, AQuorumConfirmsOnlyItsPanelAndStepsFromItsHighestMarkOn) {
+  const Testimony& said = inquiry_.testimony();
+  EXPECT_FALSE(IsDoneAfter(AnswerOf(3, 20)));
+  EXPECT_FALSE(said.Confirms(kPanel, Version{20}, kSteps));
+  EXPECT_FALSE(said.Confirms(0, Version{20}, kSteps));
+  EXPECT_TRUE(IsDoneAfter(AnswerOf(1, 10)));
+  EXPECT_TRUE(said.Confirms(kPanel, Version{20}, kSteps));
+  EXPECT_TRUE(said.Confirms(kPanel, Version{21}, {5, 6}));
+  EXPECT_FALSE(said.Confirms(kPanel, Version{19}, kSteps));
+  EXPECT_FALSE(said.Confirms(kPanel + 1, Version{20}, kSteps));
+  EXPECT_FALSE(said.Confirms(kPanel, Version{20}, {3, 8}));
+  EXPECT_FALSE(said.Confirms(kPanel, Version{20}, {4, 9}));
+}
+
+TEST_F(InquiryTest, ANotaryThatAnswersAgainCountsOnce) {
+  for (const std::uint64_t mark : {0, 0, 1}) EXPECT_FALSE(IsDoneAfter(AnswerOf(1, mark)));
+}
+
+TEST_F(InquiryTest, AStrangerAndAnEchoOfTheQuestionDoNotCount) {
+  EXPECT_FALSE(IsDoneAfter(AnswerOf(1)));
+  EXPECT_FALSE(IsDoneAfter(AnswerOf(4)));
+  EXPECT_FALSE(IsDoneAfter(sent_.front()));
+}
+
+TEST_F(InquiryTest, AnAnswerToAnotherQuestionDoesNotCount) {
+  EXPECT_FALSE(IsDoneAfter(AnswerOf(1)));
+  NotaryDatagram old = AnswerOf(2);
+  --old.nonce;
+  old.Seal(question_.panel->card.key());
+  EXPECT_FALSE(IsDoneAfter(old));
+  ++old.nonce;
+  EXPECT_FALSE(IsDoneAfter(old));
+}
+
+TEST_F(InquiryTest, AnAnswerWithAnotherKeyOrAnyBitChangedLeavesNoTrace) {
+  EXPECT_FALSE(IsDoneAfter(AnswerOf(1)));
+  for (const std::string& key : {NotaryKeys("secret").KeyOf(6), NotaryKeys("other").KeyOf(5), {}}) {
+    NotaryDatagram forged = AnswerOf(2);
+    forged.Seal(key);
+    EXPECT_FALSE(IsDoneAfter(forged));
+  }
+  for (std::size_t bit = 0; bit < 8 * sizeof(NotaryDatagram); ++bit) {
+    NotaryDatagram spoiled = AnswerOf(2, 9);
+    spoiled.bytes()[bit / 8] ^= std::byte{1} << (bit % 8);
+    ASSERT_FALSE(IsDoneAfter(spoiled)) << bit;
+  }
+  EXPECT_TRUE(IsDoneAfter(AnswerOf(2, 3)));
+  EXPECT_EQ(inquiry_.testimony().mark, Version{3});
+}
+
+TEST_F(InquiryTest, IsSentAgainLessAndLessOften) {
+  for (MonotonicTime now{}; now < MonotonicTime(1s); now += 100us) inquiry_.Send(now);
+  EXPECT_EQ(sent_.size(), 11);
+}
+
+}  // namespace
+}  // namespace upwell
