@@ -26,6 +26,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [The states of a step, and one append](step-states.md)
 - [Updates, restores, drops and exports keep cells under their labels](updates.md)
 - [A group's identity and its retention](group-rules.md)
+- [Notaries: a read that trusts no clock](notaries.md)
 - [Parity in the archive](parity.md)
 - [Members and cycles are declared](declared-datasets.md)
 - [A restart clears its steps in the commit that takes them](clearing.md)

@@ -96,7 +96,7 @@ These were taken on the last commits before the release. Each link has the metho
 
 ## Not measured
 
-- Jobs on the nodes' own machines in a cluster of several, which [check each read](../docs/protocol.md#pauses-that-stop-the-clock).
+- Jobs on the nodes' own machines in a cluster of several, which check each read.
 - Brinewater's full 48 TB, and 512 nodes. With 12,000 writing processes, nodes need more than 20,000 open files.
 - A real network, a disk for each node, a real shared file system or AWS.
 

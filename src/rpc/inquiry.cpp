@@ -21,20 +21,24 @@ Inquiry::Inquiry(const Question& question, DatagramSocket& socket, std::uint64_t
       socket_(socket),
       began_(now),
       send_at_(now),
-      asked_{panel_.card.key_id(), nonce, question.array, question.steps},
-      testimony_{.steps = question.steps} {
-  asked_.Seal(panel_.card.key());
-}
+      asked_{panel_.card.key_id(), FirstNonce(nonce), question.array, question.steps},
+      testimony_{.steps = question.steps} {}
 
 MonotonicTime Inquiry::Send(MonotonicTime now) {
   if (now < send_at_) return send_at_;
-  socket_.Send(panel_.endpoints, asked_.bytes());
+  NotaryDatagram datagram = asked_;
+  datagram.nonce += sent_.size() << kTryShift;
+  datagram.Seal(panel_.card.key());
+  sent_.push_back(now);
+  socket_.Send(panel_.endpoints, datagram.bytes());
   return send_at_ = now + std::max({kLeastResendGap, 2 * panel_.round_trip.load(), now - began_});
 }
 
 void Inquiry::Hear(const NotaryDatagram& answer, MonotonicTime now) {
   const pb::PanelCard& card = panel_.card;
-  if (done() || answer.nonce != asked_.nonce || std::ranges::count(heard_, answer.token) > 0 ||
+  const std::size_t of_try = answer.nonce >> kTryShift;
+  if (done() || FirstNonce(answer.nonce) != asked_.nonce || of_try >= sent_.size() ||
+      std::ranges::count(heard_, answer.token) > 0 ||
       std::ranges::count(card.seats(), answer.token, &pb::PanelCard::Seat::token) == 0 ||
       !answer.IsSealed(card.key())) {
     return;
@@ -45,7 +49,7 @@ void Inquiry::Hear(const NotaryDatagram& answer, MonotonicTime now) {
   testimony_.panel = card.id();
   // One that was late because this process was says little of the next.
   const Duration usual = panel_.round_trip;
-  const Duration took = now - began_ + 1ns;
+  const Duration took = now - sent_[of_try] + 1ns;
   panel_.round_trip = usual == Duration{} ? took : std::min(took, usual + usual / 4);
 }
 

@@ -43,6 +43,12 @@ struct Testimony {
 // Reads no clock. Times say only when to send again.
 class Inquiry {
  public:
+  // Each try has a nonce of its own, so that a lost one does not pass for a long round trip.
+  static constexpr int kTryShift = 56;
+  static constexpr std::uint64_t FirstNonce(std::uint64_t of_try) {
+    return of_try % (std::uint64_t{1} << kTryShift);
+  }
+
   // The question and the socket must outlive it.
   Inquiry(const Question& question, DatagramSocket& socket, std::uint64_t nonce, MonotonicTime now);
 
@@ -59,6 +65,7 @@ class Inquiry {
   DatagramSocket& socket_;
   const MonotonicTime began_;
   MonotonicTime send_at_;
+  absl::InlinedVector<MonotonicTime, 2> sent_;
   NotaryDatagram asked_;
   absl::InlinedVector<std::uint64_t, 3> heard_;  // Tokens.
   Testimony testimony_;

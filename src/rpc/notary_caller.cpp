@@ -7,6 +7,7 @@ namespace {
 
 // Time for three or four tries. After that, a node or a barrier is the better bet.
 constexpr Duration kLeastPatience = 8ms;
+constexpr Duration kMostPatience = 200ms;
 constexpr int kPatienceInRoundTrips = 8;
 constexpr Duration kTrialTime = 1s;
 // The name of a machine that is gone must not keep the others from being asked.
@@ -29,8 +30,8 @@ Task<std::shared_ptr<const Panel>> NotaryCaller::Find(pb::PanelCard card) {
 Task<Testimony> NotaryCaller::Ask(Question question) {
   const Duration round_trip = question.panel->round_trip;
   if (round_trip == Duration{}) co_return Testimony{};
-  const Testimony testimony =
-      co_await Inquire(question, std::max(kLeastPatience, kPatienceInRoundTrips * round_trip));
+  const Testimony testimony = co_await Inquire(
+      question, std::clamp(kPatienceInRoundTrips * round_trip, kLeastPatience, kMostPatience));
   if (testimony.panel == 0) question.panel->round_trip = Duration{};
   co_return testimony;
 }
@@ -54,7 +55,7 @@ Task<Testimony> NotaryCaller::Inquire(Question question, Duration patience) {
     nonce_ = runtime_.Random();
     tasks_.Spawn(Listen());
   }
-  const std::uint64_t nonce = ++nonce_;
+  const std::uint64_t nonce = Inquiry::FirstNonce(++nonce_);
   MonotonicTime now = Now();
   Open open{Inquiry(question, *socket_, nonce, now)};
   open_[nonce] = &open;
@@ -72,7 +73,7 @@ Task<> NotaryCaller::Listen() {
 
 void NotaryCaller::Drain() {
   for (NotaryDatagram answer; socket_->Receive(answer.bytes());) {
-    const auto open = open_.find(answer.nonce);
+    const auto open = open_.find(Inquiry::FirstNonce(answer.nonce));
     if (open == open_.end()) continue;
     open->second->inquiry.Hear(answer, Now());
     if (open->second->inquiry.done()) open->second->answered.NotifyAll();
