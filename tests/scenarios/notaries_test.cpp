@@ -211,6 +211,7 @@ TEST_F(Notaries, WithMostOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWor
   for (Machine* notary : others) scenario.cluster.PowerOff(*notary, 1h);
   const Future<Status> overwrite = scenario.Write(scenario.AddUser("editor"), box);
   world.RunFor(6s);
+  ASSERT_TRUE(world.Run(admin.RefreshMap()).ok());
 
   const Duration began = world.now();
   Edit(edit::CreateGroup{"new"});
@@ -308,6 +309,27 @@ TEST_F(Notaries, HeldCellsAreAsOldAsTheirOldestPart) {
   world.RunFor(10ms);
   Fetch(scenario.whole_step);
   EXPECT_EQ(ReadAndFinish(), "");
+}
+
+// The node that lags is right about its own step, but its version is older than the other's write.
+TEST_F(Notaries, AReadOfSeveralStepsIsNotTakenBackToTheVersionOfANodeThatLags) {
+  ArraySpec spec = Scenario::Tiles();
+  spec.name = "by-time";
+  spec.shape = {7, 2, 2};
+  spec.partition = {"time"};
+  Witness& witness = scenario.testbed.witness;
+  ArrayModel& array = witness.AddArray(spec, kValueBytes, 7);
+  const Handle handle = *world.Run(witness.Open(admin, array));
+  ASSERT_TRUE(world.Run(witness.Write(admin, {{&array, array.Slab(0, 7)}})).ok());
+  for (std::int64_t step = 0; step < 7; ++step) {
+    Lag({others[0]});
+    ASSERT_TRUE(world.Run(witness.Write(admin, {{&array, array.Slab(step, step + 1)}})).ok());
+    EXPECT_EQ(world.Run(witness.Read(admin, handle, {array.Slab(0, 7)})).message(), "");
+    scenario.Release();
+    world.network().HealAll();
+    world.RunFor(5s);
+  }
+  EXPECT_EQ(Finish(), "");
 }
 
 TEST_F(Notaries, TheyDoNotSpeakForAStepThatIsBeingWritten) {

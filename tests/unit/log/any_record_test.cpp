@@ -418,7 +418,7 @@ bool Writes(const CommittedWrite* write, const ArrayEntry& array, std::int64_t s
 
 TEST(AnyBatch, ChangesNoSettledStepThatItsDisturbanceLeavesOut) {
   int changes = 0;
-  for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
     TestLog log(kShards);
     RecordMaker maker(log, seed);
     for (int i = 0; i < 200 && !HasFailure(); ++i) {

@@ -22,7 +22,7 @@ class InquiryTest : public testing::Test, private DatagramSocket {
     return panel;
   }
   NotaryDatagram AnswerOf(std::uint64_t token, std::uint64_t mark = 0) const {
-    NotaryDatagram answer = sent_.front();
+    NotaryDatagram answer = sent_.back();
     answer.token = token;
     answer.mark = Version{mark};
     answer.Seal(question_.panel->card.key());
@@ -65,7 +65,7 @@ TEST_F(InquiryTest, ANotaryThatAnswersAgainCountsOnce) {
 TEST_F(InquiryTest, AStrangerAndAnEchoOfTheQuestionDoNotCount) {
   EXPECT_FALSE(IsDoneAfter(AnswerOf(1)));
   EXPECT_FALSE(IsDoneAfter(AnswerOf(4)));
-  EXPECT_FALSE(IsDoneAfter(sent_.front()));
+  EXPECT_FALSE(IsDoneAfter(sent_.back()));
 }
 
 TEST_F(InquiryTest, AnAnswerToAnotherQuestionDoesNotCount) {
@@ -97,6 +97,13 @@ TEST_F(InquiryTest, AnAnswerWithAnotherKeyOrAnyBitChangedLeavesNoTrace) {
 TEST_F(InquiryTest, IsSentAgainLessAndLessOften) {
   for (MonotonicTime now{}; now < MonotonicTime(1s); now += 100us) inquiry_.Send(now);
   EXPECT_EQ(sent_.size(), 11);
+}
+
+TEST_F(InquiryTest, LostTriesDoNotPassForALongRoundTrip) {
+  inquiry_.Send(MonotonicTime(500ms));
+  for (const std::uint64_t token : {1, 2}) inquiry_.Hear(AnswerOf(token), MonotonicTime(501ms));
+  EXPECT_TRUE(question_.panel->answers());
+  EXPECT_LT(question_.panel->round_trip.load(), 2ms);
 }
 
 }  // namespace
