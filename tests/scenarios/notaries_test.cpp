@@ -618,6 +618,26 @@ TEST_P(UntouchedCells, AreReadWithinTenMilliseconds) {
   }
 }
 
+TEST(TwoNotaries, OneIsEnoughForANoteButNotForARead) {
+  Stage stage(Scenario::Nodes(2));
+  Scenario& scenario = stage.scenario;
+  const Machine& committer = scenario.Committer();
+  Process& other = *scenario.cluster.machines[1 - committer.index].process;
+  stage.Fetch(stage.chunk);
+  EXPECT_TRUE(stage.IsThere());
+  stage.Fetch(stage.chunk);
+  other.Freeze();
+  stage.reader->process.Freeze();
+  stage.Edit(edit::Drop{scenario.array.id, 0, 1});
+  for (Process* paused : {&other, &stage.reader->process}) {
+    stage.world.network().Cut(committer.host, paused->host());
+    stage.world.network().Cut(SimLogStore::kHost, paused->host());
+    paused->Resume();
+  }
+  scenario.Hold(IsNote);
+  EXPECT_FALSE(stage.IsThere());
+}
+
 TEST(NotariesInAnUpgrade, SitOnlyOnceTheLastNodeKnowsThem) {
   NodeOptions options = Scenario::Nodes(4);
   options.release = {.level = Level::kRelease04};

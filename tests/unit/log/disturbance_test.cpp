@@ -2,6 +2,7 @@
 #include "log/disturbance.h"
 
 #include "log/prepared.h"
+#include "log/source_rules.h"
 #include "unit/log/test_log.h"
 
 namespace upwell {
@@ -114,7 +115,7 @@ TEST_F(Disturbances, SoDoPreparedPartsAndClearedCells) {
   const auto clear = [&](pb::Edit& edit) {
     *edit.mutable_clear_cells() = Write(4, 5).change().parts(0);
   };
-  EXPECT_EQ(NotedEdit(clear), "g/a[4:5]");
+  EXPECT_EQ(NotedEdit(clear), "g/a") << "it counts as a restart";
 }
 
 TEST_F(Disturbances, OnlyTheRecordsThatDisturbAreNamed) {
@@ -149,6 +150,8 @@ TEST_F(Disturbances, SoDoesAttaching) {
   TurnToPlane(true);
   const auto attach = [&](pb::Edit& edit) {
     edit.mutable_attach()->set_array(array_);
+    edit.mutable_attach()->set_builds_on(
+        DigestOf(log_.state().catalog->Find(ArrayId{array_})->source.get()));
     edit.mutable_attach()->mutable_source()->set_stop(4);
   };
   EXPECT_EQ(NotedEdit(attach), "plane");
@@ -243,7 +246,11 @@ TEST_F(Disturbances, RevocationsPanelsAndGivenUpWritesDisturbEverything) {
 }
 
 TEST_F(Disturbances, TwoHarmlessPublishesMayTogetherMoveAWindow) {
-  const std::uint64_t first = std::exchange(array_, Raw(log_.Create("g/b", 10)));
+  pb::Record create = log_.NewChange();
+  TestLog::AddCreate(create, "g/b", 10);
+  create.mutable_change()->mutable_edits(0)->mutable_create_array()->set_late(false);
+  log_.Accept(create);
+  const std::uint64_t first = std::exchange(array_, Raw(log_.state().catalog->names.at("g/b")));
   log_.Accept(Write(0, 6));
   log_.Accept(Publish(0, 4));
   const auto window = [](pb::Edit& edit) {
