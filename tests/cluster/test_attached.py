@@ -81,7 +81,7 @@ def allowed(tmp_path_factory):
 def shared(tmp_path_factory, allowed):
     cluster = LocalCluster(tmp_path_factory.mktemp("cluster"))
     try:
-        cluster.up(nodes=3, memory="128MiB", disk="512MiB", sources=allowed, lease="800ms")
+        cluster.up(nodes=3, memory="128MiB", disk="512MiB", sources=allowed)
         yield cluster
     finally:
         cluster.destroy()

@@ -171,23 +171,17 @@ def test_fortran_declares_steps_members_and_cycles(cluster, prefix):
 STEPS = 400
 
 
-@pytest.fixture
-def leasing(make_cluster):
-    """Only under a lease is a read already there."""
-    return make_cluster(lease="800ms")
-
-
 @pytest.fixture(params=["c", "f90"])
-def step_reader(request, leasing, prefix):
+def step_reader(request, cluster, prefix):
     """Starts the C or the Fortran program, and gives a function that has it read a step."""
     compiler, package = {"c": ("gcc", "upwell"), "f90": ("gfortran", "upwell-fortran")}[
         request.param
     ]
     source = ROOT / "tests" / "cluster" / f"step_reader.{request.param}"
     program = compile_with_pkg_config(compiler, source, package, prefix)
-    steps = leasing.connect().create_array("steps", (STEPS, 2), "int32", chunks=(1, 1))
+    steps = cluster.connect().create_array("steps", (STEPS, 2), "int32", chunks=(1, 1))
     steps[...] = np.arange(1, STEPS + 1).reshape(-1, 1)
-    environment = {**os.environ, "UPWELL_CLUSTER": leasing.address}
+    environment = {**os.environ, "UPWELL_CLUSTER": cluster.address}
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
 
     @contextlib.contextmanager
@@ -205,33 +199,33 @@ def step_reader(request, leasing, prefix):
     return start
 
 
-def test_c_and_fortran_read_ahead_unless_told_not_to(leasing, step_reader):
+def test_c_and_fortran_read_ahead_unless_told_not_to(cluster, step_reader):
     with step_reader("0") as read:
         for step in range(10):
             assert read(step) == [step + 1] * 2
-    totals = leasing.status()["totals"]
+    totals = cluster.status()["totals"]
     assert (totals["read_ahead_bytes"], totals["reads_already_there"]) == (0, 0)
 
     for words in [(), ("1MiB",)]:
-        before = leasing.status()["totals"]["reads_already_there"]
+        before = cluster.status()["totals"]["reads_already_there"]
         with step_reader(*words) as read:
             for step in range(STEPS):
                 assert read(step) == [step + 1] * 2
-                if leasing.status()["totals"]["reads_already_there"] >= before + 3:
+                if cluster.status()["totals"]["reads_already_there"] >= before + 3:
                     break
             else:
                 pytest.fail(f"too few reads were already there with {words}")
 
 
-def test_c_and_fortran_see_an_overwrite_of_cells_that_they_hold(leasing, step_reader):
-    steps = leasing.connect()["steps"]
+def test_c_and_fortran_see_an_overwrite_of_cells_that_they_hold(cluster, step_reader):
+    steps = cluster.connect()["steps"]
     with step_reader() as read:
         for step in range(STEPS):
             overwritten = step % 5 == 4
             if overwritten:
                 steps[step] = -1
             assert read(step) == [-1 if overwritten else step + 1] * 2
-            if overwritten and leasing.status()["totals"]["lease_recalls"] > 0:
+            if overwritten and cluster.status()["totals"]["reads_already_there"] > 10:
                 return
     pytest.fail("the program never held the cells that were overwritten")
 

@@ -18,12 +18,7 @@ from stored_cluster import SETTINGS, unpack
 import upwell
 
 
-@pytest.mark.parametrize("lease", ["0", "800ms"])
-def test_old_handles_fail_and_a_new_connection_sees_the_restored_cluster(
-    make_cluster, tmp_path, lease
-):
-    cluster = make_cluster(lease=lease)
-
+def test_old_handles_fail_and_a_new_connection_sees_the_restored_cluster(cluster, tmp_path):
     def restore():
         cluster.down()
         shutil.rmtree(cluster.dir / "archive")

@@ -171,8 +171,8 @@ def test_only_its_user_can_reach_a_cluster(cluster, tmp_path):
 
 
 def test_up_refuses_to_change_what_is_fixed(cluster, tmp_path):
-    cluster.up(nodes=3, archive=cluster.dir / "archive", lease="0s")
-    for flag in ["--nodes=5", "--lease=800ms", f"--archive={tmp_path}/other", "--tls=on"]:
+    cluster.up(nodes=3, archive=cluster.dir / "archive")
+    for flag in ["--nodes=5", f"--archive={tmp_path}/other", "--tls=on"]:
         refused = upwell("up", "--dir", cluster.dir, flag, check=False)
         assert refused.returncode == 2
         assert flag.split("=")[0] in refused.stderr

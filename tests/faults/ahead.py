@@ -42,7 +42,7 @@ class Forerunner(Client):
         scene, array = self.scene, self.arrays[0]
         other = persist(persist(self.connect_apart, 0).open, array.name)
         with self.record.change("write", mask=scene.mask(scene.whole(0))) as op:
-            other[...] = scene.cells(scene.whole(0), op.id)  # Unwritten cells are never leased.
+            other[...] = scene.cells(scene.whole(0), op.id)  # No notary speaks for new steps.
         while True:
             boxes = self.walk()
             for _ in range(10):

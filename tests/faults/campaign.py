@@ -35,8 +35,8 @@ SETTINGS = {"nodes": 9, "memory": "8MiB", "disk": "256MiB", "checkpoint_interval
 WITNESSES = [
     *("helped_reads", "prefetch_bytes"),
     *("archive_read_bytes", "damaged_blocks", "archived_remnants"),
-    *("reads_already_there", "lease_recalls", "lease_recalls_unanswered", "layout_built_bytes"),
-    *("mirrored_bytes", "clock_checks", "confirmations"),
+    *("reads_already_there", "notary_reads", "barrier_reads", "notes"),
+    *("layout_built_bytes", "mirrored_bytes"),
 ]
 
 
@@ -154,7 +154,7 @@ def main():
     parser.add_argument("--faults", nargs="+", choices=kinds, help="some run only by name")
     parser.add_argument("--timeout", type=float, default=3, help="of the clients, in seconds")
     parser.add_argument("--disaster", choices=nemesis.DISASTERS, help="comes last")
-    parser.add_argument("--settings", type=json.loads, default={}, help='as {"lease": "800ms"}')
+    parser.add_argument("--settings", type=json.loads, default={}, help='as {"tls": "on"}')
     parser.add_argument("--narrow", action="store_true", help="no attached files, and no server")
     parser.add_argument("--only", nargs="+", default=(), choices=SCENES, help="a lighter load")
     parser.add_argument(
@@ -180,6 +180,7 @@ def main():
     } | args.settings
     verdict, witnessed = campaign(args.directory, faults, args.seed, kind, args.disaster, **options)
     print(f"{len(faults)} faults; {dict(witnessed)}\n{verdict}")
+    (args.directory / "witnessed.json").write_text(json.dumps(witnessed))
     sys.exit(bool(verdict.violations))
 
 

@@ -62,7 +62,7 @@ CAST = [
     [("resting", "streamer", 0.01), ("resting", "snapshotter", 0.1), ("bulky", "streamer", 0.05)],
     [(name, "sweeper", 0.03) for name in ("resting", "bulky", "still", "deep")],
     [("resting", "forker", 0.1), ("bulky", "forker", 0.1)],
-    # Cells are leased again only after a rest of 10 s, and each of these has 14.
+    # Each of these steps rests for 14 s, so that readers hold it when it is overwritten.
     [("calm", "rewriter", 0.7), ("guarded", "warden", 0.02), ("single", "archivist", 8)],
     [("calm", "sitter", 0.03)] * 20,
     [("calm", "sweeper", 0.02)] * 3 + [("calm", "streamer", 0.03), ("appended", "trailer", 0.02)],

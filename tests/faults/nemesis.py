@@ -49,6 +49,9 @@ ISOLATED_FAULTS = [
     "cut_readers",
     "freeze_and_cut",
     "feign_crash",
+    "cut_committer_but_for_udp",
+    "cut_notary_but_for_udp",
+    "lose_udp",
 ]
 # Beyond what Upwell survives. One may end a campaign: requests may then fail, but never lie.
 DISASTERS = ["wipe_most_disks", "roll_back_all_disks", "delete_from_archive", "rewind_everything"]
@@ -118,6 +121,9 @@ class Nemesis(Swaps, Machines):
             return [f"node-{node['id']}" for node in self.status()["nodes"] if node["committer"]]
 
         return self.pick(among=wait_until(named))
+
+    def notaries(self):
+        return [f"node-{node['id']}" for node in self.status()["nodes"] if node.get("notary_now")]
 
     def linger(self):
         """From less than the time that failover takes, to more than clients wait."""
@@ -209,7 +215,7 @@ class Nemesis(Swaps, Machines):
             self.load.pause_writers(self.rng.choice([2, 6]))
 
     def pause_readers(self):
-        """They hold leases, and wake before or after those run out."""
+        """They hold cells, which are overwritten meanwhile."""
         for seconds in 0.3, 1, 3:
             self.load.pause_readers(seconds)
             time.sleep(1)
@@ -226,7 +232,7 @@ class Nemesis(Swaps, Machines):
         self.freeze(self.committer())
 
     def freeze_readers(self):
-        """They wake with leases that seem as long as they were."""
+        """They wake with cells that seem to have just arrived."""
         for seconds in 0.3, 1, 3:
             with self.clocks.frozen([process.pid for process in self.load.readers()]):
                 time.sleep(seconds)
@@ -536,12 +542,13 @@ class IsolatedNemesis(Nemesis):
         rows = [row.split() for row in listeners if any(pid in row for pid in pids)]
         return "{" + ",".join(row[3].rpartition(":")[2] for row in rows) + "}"
 
-    def sever(self, *cuts, wait=None, rules=()):
+    def sever(self, *cuts, wait=None, rules=(), protocols=("tcp", "udp")):
         """Each cut is two lists of processes: the first can no longer call the second."""
         rules = list(rules)
         for callers, callees in cuts:
             groups = ",".join(str(self.group(name)) for name in callers)
-            rules.append(f"meta skgid {{{groups}}} tcp dport {self.ports(callees)} counter drop;")
+            callers = f"meta skgid {{{groups}}} meta l4proto {{{','.join(protocols)}}}"
+            rules.append(f"{callers} th dport {self.ports(callees)} counter drop;")
         self.drop_packets(rules, wait)
 
     def drop_packets(self, rules, wait=None):
@@ -556,10 +563,10 @@ class IsolatedNemesis(Nemesis):
         subprocess.run(["nft", "delete table ip cut"], check=True)
         assert listing.count("packets 0 ") < len(rules), "the cut met no traffic"
 
-    def isolate(self, names, wait=None):
+    def isolate(self, names, wait=None, **options):
         """Clients still reach both sides."""
         others = [name for name in self.nodes() if name not in names]
-        self.sever((names, others + ETCD), (others, names), wait=wait)
+        self.sever((names, others + ETCD), (others, names), wait=wait, **options)
 
     def cut_node(self):
         self.separate_groups()
@@ -569,8 +576,22 @@ class IsolatedNemesis(Nemesis):
         self.separate_groups()
         self.isolate(self.committer())
 
+    def cut_committer_but_for_udp(self):
+        """It still hears the notaries, and so goes on answering reads from its old log."""
+        self.separate_groups()
+        self.isolate(self.committer(), protocols=["tcp"])
+
+    def cut_notary_but_for_udp(self):
+        """It misses the notes, and goes on answering all who ask."""
+        self.separate_groups()
+        self.isolate(self.pick(among=wait_until(self.notaries)), protocols=["tcp"])
+
+    def lose_udp(self):
+        for percent in 30, 100, 60:
+            self.drop_packets([f"ip protocol udp numgen random mod 101 <= {percent} counter drop;"])
+
     def freeze_and_cut(self):
-        """It wakes with a lease that seems valid, and hears from clients before its peers."""
+        """It wakes as if no time had passed, and hears from clients before its peers."""
 
         def sleep_through():
             with self.clocks.frozen([self.cluster.pid(*victim)]):
@@ -624,7 +645,7 @@ class IsolatedNemesis(Nemesis):
         self.sever((self.committer(), ETCD))
 
     def cut_readers(self):
-        """They go on reading what they hold, and hear of no recall."""
+        """They hold cells, and reach neither nodes nor notaries."""
         pids = [f"pid={process.pid}," for process in self.load.readers()]
         sockets = subprocess.check_output(["ss", "-Htnp"], text=True).splitlines()
         rows = [row.split() for row in sockets if any(pid in row for pid in pids)]

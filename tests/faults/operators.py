@@ -70,7 +70,8 @@ class Operator(Browser):
         # Its cells are on the nodes before the revocation, and its commit comes after.
         with cluster.prepare() as part:
             part.write(array, scene.index(box), scene.cells(box, next(self.record.ids)))
-        frozen = cluster.open(f"{scene.name}/a0", snapshot=FROZEN)
+        asking = upwell.connect(cluster.address, timeout=3, credentials=secrets, read_ahead=0)
+        frozen = asking.open(f"{scene.name}/a0", snapshot=FROZEN)
         self.probe(user, frozen, token)
         self.read(held, [array], user=user)
         # An idle handle does not hear of a failover, and so goes on to ask a node that is cut off.
@@ -87,7 +88,7 @@ class Operator(Browser):
                 cluster.commit([part.ticket])
 
     def probe(self, user, frozen, token):
-        """A snapshot's cells need no lease, so only the check of the user can hold them back."""
+        """A snapshot's cells never change, so only a node's check of the user holds them back."""
         for column in range(self.scene.atoms[2]):
             box = Box(0, slice(0, 1), slice(0, 1), slice(column, column + 1), BOTH)
             with self.record.observe("probe", user=user):

@@ -83,7 +83,7 @@ class RestingClient(Client):
             yield from self.poll(box)
 
     def sitter(self):
-        """Stays on one atom, so that it holds one node's lease when that is overwritten."""
+        """Stays on one atom, so that it holds one node's cells when they are overwritten."""
         step = next(self.record.ids) // IDS_OF_A_CLIENT % self.scene.atoms[0]
         while True:
             starts = [step, *(self.rng.randrange(count) for count in self.scene.atoms[1:])]
@@ -111,7 +111,7 @@ class RestingClient(Client):
 
     def forker(self):
         """Its child polls through the same handles with no pause, and is frozen amid its reads.
-        At the fork, the parent holds the child's first cells under a lease."""
+        At the fork, the parent holds the child's first cells."""
         for number in itertools.count(next(self.record.ids) * CHILD_NUMBERS):
             box = self.scene.draw(self.rng)
             for _ in range(5):

@@ -13,12 +13,12 @@ from history import OK
 CRASHES = ["kill_committer", "pause_node", "pause_readers", "wipe_disk", "kill_everything"]
 CAMPAIGNS = {
     "crashes": (CRASHES, {}),
-    "crashes with leases": (CRASHES, {"lease": "800ms"}),
     "damage": (["corrupt_disk", "kill_while_draining"], {"tls": "on"}),
 }
-either_way = pytest.mark.parametrize(
-    "settings", [{}, {"lease": "800ms"}], ids=["by default", "with leases"]
-)
+
+
+def assert_notaries_were_used(witnessed):
+    assert witnessed["reads_already_there"] and witnessed["notary_reads"] and witnessed["notes"]
 
 
 @pytest.mark.parametrize("name", CAMPAIGNS)
@@ -27,18 +27,15 @@ def test_the_promises_hold_under(name, tmp_path):
     verdict, witnessed = campaign.campaign(tmp_path, faults, seed=1, nodes=4, **settings)
     assert not verdict.violations, str(verdict)
     assert all(verdict.counts[kind, OK] for kind in ("write", "read", "append", "snapshot", "wait"))
-    assert bool(witnessed["reads_already_there"]) == ("lease" in settings)
-    assert bool(witnessed["lease_recalls"]) == ("lease" in settings)
+    assert_notaries_were_used(witnessed)
 
 
-@either_way
-def test_the_promises_hold_when_clocks_stop(tmp_path, settings):
+def test_the_promises_hold_when_clocks_stop(tmp_path):
     faults, scenes = ["freeze_node", "freeze_readers"], ["swept", "ranked", "asleep", "mobbed"]
-    verdict, witnessed = campaign.campaign(
-        tmp_path, faults, seed=1, only=scenes, nodes=4, **settings
-    )
+    verdict, witnessed = campaign.campaign(tmp_path, faults, seed=1, only=scenes, nodes=4)
     assert not verdict.violations, str(verdict)
-    assert bool(verdict.ambushes) == ("lease" in settings)
+    assert verdict.ambushes
+    assert_notaries_were_used(witnessed)
     assert verdict.collectives and witnessed["helped_reads"]
 
 
@@ -49,16 +46,13 @@ def can_cut():
 
 
 @pytest.mark.skipif(not can_cut(), reason="needs root, namespaces, nftables and iproute2")
-@either_way
-def test_the_promises_hold_when_the_committer_is_cut_off(tmp_path, settings):
-    flags = ["--narrow", "--rounds=1", "--faults=cut_committer"]
-    flags.append("--settings=" + json.dumps({"nodes": 3} | settings))
+@pytest.mark.parametrize("faults", ["cut_committer", "cut_committer_but_for_udp lose_udp"])
+def test_the_promises_hold_when_the_committer_is_cut_off(tmp_path, faults):
+    flags = ["--narrow", "--rounds=1", '--settings={"nodes": 3}', "--faults", *faults.split()]
     subprocess.run([sys.executable, campaign.__file__, tmp_path, *flags], check=True)
+    assert_notaries_were_used(json.loads((tmp_path / "witnessed.json").read_text()))
 
 
-@either_way
-def test_a_cluster_that_really_loses_writes_is_caught(tmp_path, settings):
-    verdict, _ = campaign.campaign(
-        tmp_path, [], seed=1, disaster="rewind_everything", nodes=3, **settings
-    )
+def test_a_cluster_that_really_loses_writes_is_caught(tmp_path):
+    verdict, _ = campaign.campaign(tmp_path, [], seed=1, disaster="rewind_everything", nodes=3)
     assert any("several appends" in line or "were published" in line for line in verdict.violations)

@@ -38,7 +38,7 @@ def site(tmp_path, monkeypatch):
         wait_until(settled)
 
     try:
-        cluster.up(nodes=2, memory="128MiB", disk="512MiB", lease="800ms")
+        cluster.up(nodes=2, memory="128MiB", disk="512MiB")
         yield cluster, clocks, add_machines
     finally:
         for process in processes:

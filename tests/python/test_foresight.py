@@ -23,8 +23,8 @@ STEPS = 48
 
 @pytest.fixture(scope="module")
 def store():
-    """Only under a lease is a read already there."""
-    with upwell.local_cluster(nodes=3, memory="128MiB", disk="1GiB", lease="800ms") as cluster:
+    """Its own, so that other tests' reads teach its nodes nothing."""
+    with upwell.local_cluster(nodes=3, memory="128MiB", disk="1GiB") as cluster:
         yield cluster
 
 

@@ -1,5 +1,6 @@
 """Reads whose cells are in the process before it asks."""
 
+import itertools
 import os
 import time
 
@@ -14,8 +15,8 @@ STEPS = 40
 
 @pytest.fixture(scope="module")
 def store():
-    """Only under a lease is a read already there."""
-    with upwell.local_cluster(nodes=3, memory="128MiB", disk="1GiB", lease="800ms") as cluster:
+    """Its own, so that other tests' reads teach its nodes nothing."""
+    with upwell.local_cluster(nodes=3, memory="128MiB", disk="1GiB") as cluster:
         yield cluster
 
 
@@ -121,7 +122,7 @@ def test_the_last_step_is_asked_for(steps, other):
 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
-def test_a_child_does_not_use_its_parents_lease(steps):
+def test_a_child_does_not_use_its_parents_cells(steps):
     step = hold_next(steps)
     written, tell = os.pipe()
     if not (child := os.fork()):
@@ -145,3 +146,18 @@ def test_nothing_is_fetched_past_the_budget(store, name, steps, size):
 def test_a_bad_size_is_refused(store, size):
     with pytest.raises(ValueError, match="size"):
         upwell.connect(store.address, read_ahead=size)
+
+
+def test_cells_that_come_early_give_way_to_a_write_before_each_read(store, name, other):
+    array = store.create_array(name, (40, 64), "int32", chunks=(1, 16))
+    array[...] = 1
+    writer = other()
+    deadline = time.monotonic() + 60
+    for sweep in itertools.count():
+        for step in range(40):
+            writer[step, 0] = value = -step - 40 * sweep
+            assert array[step].tolist() == [value] + [1] * 63
+            time.sleep(0.01)
+        if array.stats().ahead_bytes > 0:
+            break
+        assert time.monotonic() < deadline, "nothing was read ahead"
