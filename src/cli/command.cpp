@@ -25,12 +25,12 @@ CLI::App* Declare(CLI::App& app, const Command& command, Arguments& arguments) {
     if (option.kind == Option::kFlag) {
       declared->add_flag_callback(option.name, [keep] { keep("on"); }, option.help);
     } else if (option.kind == Option::kRepeated) {
-      const auto append = [&arguments, key = option.key()](const std::string& value) {
-        arguments[key] += value + '\0';
+      const auto append = [&arguments, key = option.key()](const std::vector<std::string>& values) {
+        for (const std::string& value : values) arguments[key] += value + '\0';
       };
-      declared->add_option_function<std::string>(option.name, append, option.help)
+      declared->add_option_function<std::vector<std::string>>(option.name, append, option.help)
           ->type_name("VALUE")
-          ->trigger_on_parse();
+          ->allow_extra_args(!option.name.starts_with('-'));
     } else {
       declared->add_option_function<std::string>(option.name, keep, option.help)
           ->type_name(option.name.starts_with('-') ? "VALUE" : "")
