@@ -31,12 +31,13 @@ Task<> Notary::Open(Disk& disk) {
   if (options_.release.level < Level::kRelease05) co_return;
   if (const auto name = co_await NameOf(disk, runtime_); name.ok())
     locks_.push_back(Checksum(fmt::format("{} {} {}", *name, options_.machine, options_.dir)));
-  if (!options_.network_stack.empty())
-    locks_.push_back(Checksum(fmt::format("{} {}", options_.network_stack, options_.listen)));
   auto serving = runtime_.datagrams().Serve(options_.listen, sizeof(NotaryDatagram),
                                             std::bind_front(&Notary::Respond, this));
   if (serving.ok()) {
     serving_ = *std::move(serving);
+    // Its port for TCP would prove nothing, since a node that stops lets go of that one first.
+    if (!options_.network_stack.empty())
+      locks_.push_back(Checksum(fmt::format("{} {}", options_.network_stack, options_.listen)));
   } else {
     spdlog::warn("this node will be no notary: {}", serving.status().message());
   }
