@@ -101,7 +101,8 @@ Result<spdlog::level::level_enum> LogLevel(const std::string& text) {
 Status Unknown(const std::string& key) {
   std::vector<std::string_view> keys;
   for (const Setting& setting : AllSettings()) keys.push_back(setting.key);
-  return Error(Code::kInvalidArgument, "{:?} is not a setting. These are: {}", key,
+  return Error(Code::kInvalidArgument,
+               "{:?} is not a setting, so remove or correct it. The settings are: {}", key,
                fmt::join(keys, ", "));
 }
 
