@@ -58,9 +58,10 @@ def test_dead_holders_are_drained_only_once_their_writes_are_given_up(make_clust
     array[0] = 2
     cluster.kill(*HOLDERS)
     wait_until(lambda: cluster.status()["summary"][0].startswith("DAMAGED"))
-    refused = cluster.run("drain", 1, "--timeout=2s", check=False)
-    assert refused.returncode != 0
-    assert "upwell lost --accept" in refused.stderr
+    for words in [1], ["--dead", 1, 2]:  # They may have been most of the notaries.
+        refused = cluster.run("drain", *words, "--timeout=2s", check=False)
+        assert refused.returncode != 0
+        assert "upwell lost --accept" in refused.stderr
 
     given_up = losses(cluster, "--accept")
     assert {loss["cause"] for loss in given_up} == {"given_up"}
