@@ -179,6 +179,11 @@ STEPS = [
             -max_total_time={FUZZ_SECONDS} >NAME.log 2>&1 || {{ tail -n 60 NAME.log; exit 1; }}'""",
         ("build/asan",),
     ),
+    Step(
+        "model",
+        without_skips("model", ".venv/bin/pytest -q -n 3 --junit-xml=$report tests/model"),
+        nice=5,
+    ),
     # mypy needs the stub that is built with the native module.
     Step(
         "python_lint",
