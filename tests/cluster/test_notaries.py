@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -114,8 +115,10 @@ def test_a_forked_child_and_its_parent_both_hear_the_notaries(cluster):
 
 
 def test_without_most_notaries_only_overwrites_wait_until_they_are_declared_dead(make_cluster):
-    cluster = make_cluster(nodes=5)
+    cluster = make_cluster(nodes=5, failure_timeout="5s")  # No notary is replaced by chance.
     sweep = sweep_of(cluster)
+    land = cluster.connect(timeout=280).create_array("land", (2, 8), "int32")
+    land[:] = 1
     cluster.run("flush")
     sweep.hold()
     *dead, alive = sorted(await_panel(cluster))
@@ -125,18 +128,18 @@ def test_without_most_notaries_only_overwrites_wait_until_they_are_declared_dead
     advice = "upwell drain --dead {} {}".format(*dead)
     wait_until(lambda: says(cluster, advice))
 
-    for _ in range(10):
+    overwriting = ThreadPoolExecutor().submit(land.__setitem__, 0, 2)
+    for _ in range(50):
         sweep.read()
     sweep.written.append([7] * 8)
     sweep.written.publish(STEPS)
     assert sweep.array[-1].tolist() == [7] * 8
-    with pytest.raises(upwell.Unavailable, match=advice):
-        cluster.connect(timeout=10)["sea"][sweep.step] = -1
-    sweep.read()
-
     assert "is not dead" in cluster.run("drain", "--dead", alive, check=False).stderr
-    assert says(cluster, advice)
+    assert (land[:] == 1).all() and not overwriting.done()
+
     cluster.run("drain", "--dead", *dead)
+    overwriting.result()
+    assert (land[0] == 2).all()
     sweep.overwrite()
     sweep.read()
     assert await_panel(cluster).isdisjoint(dead)

@@ -113,9 +113,11 @@ def test_a_forked_child_does_not_hang(cluster):
     assert (child.exitcode, array[1]) == (0, 4)
 
 
-def test_a_series_at_a_point_moves_no_maps_and_is_read_ahead(make_cluster):
+@pytest.mark.parametrize("by", ["the nodes", "the client"])
+def test_a_series_at_a_point_moves_no_maps_and_is_read_ahead(make_cluster, by):
     cluster, cells = make_cluster(archive_latency="5ms"), noise(48, 512, 512)
-    client = cluster.connect()
+    # A chunk that a client's guess has begun to load does not count as prefetched.
+    client = cluster.connect(read_ahead=0) if by == "the nodes" else cluster.connect()
     array = client.create_array("a", cells.shape, "uint32", chunks=(1, 512, 512), dims=DIMS)
     array[:24], array[24:] = cells[:24], cells[24:]
     client.flush()
@@ -124,7 +126,10 @@ def test_a_series_at_a_point_moves_no_maps_and_is_read_ahead(make_cluster):
     assert [array[t, 7, 9] for t in range(48)] == cells[:, 7, 9].tolist()
     assert (array[:, 7, 9] == cells[:, 7, 9]).all()
     assert total(cluster, "sent_bytes") - sent < 2 * MIB
-    assert total(cluster, "prefetch_bytes") >= 12 * MIB
+    if by == "the nodes":
+        assert total(cluster, "prefetch_bytes") >= 12 * MIB
+    else:
+        assert array.stats().ahead_bytes >= 12 * cells.itemsize
 
 
 def test_writers_slow_down_when_the_archive_is_behind_and_are_told_so(make_cluster):
