@@ -58,8 +58,7 @@ NodeOptions OptionsOfViewer(const std::string& address, const std::string& token
   options.peer_token = peer_token;
   options.disk_bytes = 16 * kMiB;
   options.helper_nodes = false;
-  // The first read waits for three heartbeats. The nodes share a thread, so neither lags alone.
-  options.failure_timeout = 250ms;
+  options.hurry_until = Now() + 250ms;  // The first read waits until the shards have owners.
   // Neither these nor a second layout's builder could store what they found.
   options.limits.parity.enabled = false;
   options.scrub_rate_bytes_per_s = 1;
@@ -92,7 +91,11 @@ Task<Status> ServeArchive(Runtime& runtime, Archive& archive, SourceStore& sourc
     ended.Set(exit.ok() ? Status(Code::kUnavailable, "a node has stopped") : exit.status());
   };
   Scope nodes;
-  for (const std::string& address : options.addresses) nodes.Spawn(run(address));
+  nodes.Spawn(run(options.addresses[0]));
+  // The first registers and takes the lead. A second that raced it for the log would pause.
+  while (*co_await log->Barrier() < seed.last_batch + 2 && !co_await ended.Wait(Now() + 1ms)) {
+  }
+  nodes.Spawn(run(options.addresses[1]));
   co_await ended.Wait();
   co_return ended.value();
 }

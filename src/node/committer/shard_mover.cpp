@@ -68,7 +68,7 @@ Task<> ShardMover::Run() {
     while (!log_.IsCommitter()) co_await log_.NextBatch();
     // Writes wait for the stand-ins of a member that has just been expelled.
     if (std::exchange(expulsions_seen, expulsions_) == expulsions_ && detector_)
-      co_await crash_reported_.Wait(Now() + options_.failure_timeout / kTicksPerTimeout);
+      co_await crash_reported_.Wait(options_.NextTick(Now(), kTicksPerTimeout));
     if (!log_.IsCommitter()) continue;
     if (!detector_) {
       detector_.emplace(options_.failure_timeout, adaptive_, Now());

@@ -59,6 +59,15 @@ struct NodeOptions {
   Duration scrub_period = 24h;         // The scrub reads nothing twice in this time.
   std::int64_t scrub_rate_bytes_per_s = 2 * kMiB;  // From the archive, on each node.
 
+  // Until then, heartbeats and moves of shards come every millisecond. Nodes that share one thread
+  // then form a cluster ten times as fast, but hundreds would swamp their committer. So only the
+  // view of an archive sets it. See journal/interfaces.md.
+  MonotonicTime hurry_until = MonotonicTime::min();
+  // When something is next due that happens so many times in a `failure_timeout`.
+  MonotonicTime NextTick(MonotonicTime now, int per_timeout) const {
+    return now + (now < hurry_until ? 1ms : failure_timeout / per_timeout);
+  }
+
   // How often the committer logs a horizon. A write window ends up to two of these early.
   Duration horizon_period() const { return std::min(upkeep_period, write_window / 5); }
 

@@ -87,7 +87,7 @@ Task<> Election::Run() {
   Scope heartbeats;
   Scope candidacy;  // Apart, or a slow etcd would silence this member and have it expelled.
   for (;;) {
-    const MonotonicTime due = Now() + timeout / kHeartbeatsPerTimeout;
+    const MonotonicTime due = options_.NextTick(Now(), kHeartbeatsPerTimeout);
     co_await observer_.AwaitFinding(due);
     // This node was paused or starved, so the silence proves nothing.
     if (Now() - due > timeout / 4) last_answer_ = last_led_ = last_record_ = Now();
