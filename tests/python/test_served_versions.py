@@ -348,3 +348,42 @@ def test_an_attribute_that_masks_a_packed_cell_ends_the_address(server, store, n
     with pytest.raises(Exception, match="410"):
         opened[:]
     np.testing.assert_array_equal(server.zarr(server.current(f"/zarr/{name}"))[:], [1, np.nan])
+
+
+@pytest.mark.parametrize("is_during", [False, True])
+@pytest.mark.parametrize("key", ["/zarr/{}/v/c/0", "/dap/{}.dods?v[0:1]"])
+def test_a_request_lists_once_while_the_log_rests_and_still_sees_a_write(
+    store, name, monkeypatch, key, is_during
+):
+    array = store.create_array(f"{name}/v", (2,), "i4", dims=("time",))
+    array[:] = 1
+    protocol, listed = zarr_store if "zarr" in key else dap, []
+    query = views.Query(store._session, *_address_and_constraint(key.format(name)), "")
+    usual_list, usual_read = type(query.session).list, protocol.read_cells
+
+    def counted(*args, **options):
+        listed.append(args)
+        return usual_list(*args, **options)
+
+    def overtaken(*args):
+        array[:] = 2
+        return usual_read(*args)
+
+    def listings():
+        listed.clear()
+        protocol.answer(query)
+        return len(listed)
+
+    monkeypatch.setattr(type(query.session), "list", counted)
+    assert any(listings() == 1 for _ in range(1000))  # The cluster's own records move the log too.
+    if is_during:
+        monkeypatch.setattr(protocol, "read_cells", overtaken)
+    else:
+        array[:] = 2
+    with pytest.raises(upwell.Dropped, match="two versions"):
+        protocol.answer(query)
+
+
+def _address_and_constraint(key):
+    path, _, constraint = key.partition("?")
+    return Address.parse(path), constraint

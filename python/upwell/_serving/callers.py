@@ -6,7 +6,7 @@ Nothing here remembers rights or cells, so the nodes judge every request. All is
 import functools
 import re
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from upwell._array import Array
 from upwell._session import Endpoint, Session
@@ -61,6 +61,17 @@ def shared_handle(session: Session, array: int) -> Array:
     return Array(session, session.open_array(array))
 
 
+class Recalled(NamedTuple):
+    version: tuple[int, int] | None = None  # The cluster's life, and the log's position.
+    listings: dict[Any, Any] | None = None  # All were made after that version was seen.
+
+
+@functools.lru_cache(MAX_CALLERS)
+def recalled_by(live: Session) -> list[Recalled]:
+    """Holds exactly one. See recalling.py."""
+    return [Recalled()]
+
+
 def forget_all() -> None:
-    for cache in (session_for, _last_known, shared_handle):
+    for cache in (session_for, _last_known, shared_handle, recalled_by):
         cache.cache_clear()

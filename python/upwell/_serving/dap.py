@@ -26,6 +26,7 @@ from upwell._serving.dap_types import (
     quoted,
     variable_names,
 )
+from upwell._serving.recalling import with_one_listing
 from upwell._serving.versions import Shown, check_meaning, check_unchanged, note_opened, note_served
 from upwell._serving.views import PLAIN_TEXT, Query, Reply, Steps, read_cells
 from upwell.errors import (
@@ -72,7 +73,7 @@ class _Dataset:
 
     def __init__(self, query: Query, name: str) -> None:
         self.query, self.address = query, query.address
-        self.root, self.top = gather(query.session, name, levels=1)
+        self.root, self.top = query.listed(gather, name, 1)
         check_meaning(query, self.root)
         self.steps = Steps.of(self.root, self.address)
         arrays = self.root.ordered_arrays()
@@ -259,7 +260,8 @@ def _in_snapshot(
             session.leave()
 
 
-def _data(query: Query, name: str) -> Reply:
+def _data(query: Query, name: str) -> tuple[Reply, str | None]:
+    """Also gives the array that it has read, if it took no snapshot."""
     dataset = _Dataset(query, name)
     selection = dataset.select(query.constraint)
     is_small = dataset.check(selection) <= BLOCK_BYTES
@@ -270,15 +272,16 @@ def _data(query: Query, name: str) -> Reply:
             parts = [
                 *dataset.data(selection, lambda id_: shared_handle(query.session, id_)._native)
             ]
-            # Its labels or its cells may have changed since the listing.
-            _Dataset(query, name).check_unchanged([selection[0].variable])
-            return Reply("application/octet-stream", parts)
+            if query.recalled is None:  # Its labels or cells may have changed since the listing.
+                _Dataset(query, name).check_unchanged([selection[0].variable])
+            return Reply("application/octet-stream", parts), selection[0].variable.info.spec.name
+    query.check_may_commit()
     rest, start, size = _in_snapshot(query, name, dataset, selection), [], 0
     for part in rest:
         start.append(part)
         if (size := size + len(part)) > BLOCK_BYTES:
-            return Reply("application/octet-stream", start, rest)
-    return Reply("application/octet-stream", start)
+            return Reply("application/octet-stream", start, rest), None
+    return Reply("application/octet-stream", start), None
 
 
 def answer(query: Query) -> Reply:
@@ -286,7 +289,7 @@ def answer(query: Query) -> Reply:
     if not name or request not in ("dds", "das", "dods"):
         raise NotFound("give /dap/NAME to an OPeNDAP client, or add .dds, .das or .dods to it")
     if request == "dods":
-        return _data(query, name)
+        return with_one_listing(query, lambda query: _data(query, name))
     dataset = _Dataset(query, name)
     dataset.check_unchanged(dataset.variables.values())
     note_opened(query, map(dataset.shown, dataset.variables.values()))

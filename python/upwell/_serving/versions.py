@@ -90,6 +90,7 @@ def note_served(query: Query, given: Iterable[tuple[_native.ArrayInfo, list[rang
         if steps and not _covers(_served(query.address, info).steps, steps)
     ]
     for first in range(0, len(notes), MAX_NOTES_PER_COMMIT):
+        query.check_may_commit()
         change = _native.Transaction()
         for note in notes[first : first + MAX_NOTES_PER_COMMIT]:
             change.note_served(*note)

@@ -1,8 +1,8 @@
 """What both protocols share: a request, its reply, and the steps that an address shows."""
 
-from collections.abc import Generator, Sequence
-from dataclasses import dataclass, replace
-from typing import Any
+from collections.abc import Callable, Generator, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +18,13 @@ from upwell._steps import blank, stale_steps
 from upwell.errors import Dropped, OutOfRange
 
 PLAIN_TEXT = "text/plain; charset=utf-8"
+MAX_RECALLED = 1024  # Listings of one caller. Further ones are not kept.
+
+T = TypeVar("T")
+
+
+class MustList(Exception):
+    """The request would change something, which recalled listings are no ground for."""
 
 
 @dataclass(frozen=True)
@@ -27,6 +34,20 @@ class Query:
     constraint: str  # What follows the "?", as it was sent.
     agent: str  # What the client calls itself.
     cookie: str = ""  # That of the last reply that gave this client one.
+    recalled: dict[Any, Any] | None = field(default=None, kw_only=True)  # See recalling.py.
+
+    def listed(self, fetch: Callable[..., T], *args: Any) -> T:
+        """`fetch(session, *args)`, which may do nothing but list."""
+        if self.recalled is None:
+            return fetch(self.session, *args)
+        found: T = self.recalled.get((fetch, args)) or fetch(self.session, *args)
+        if len(self.recalled) < MAX_RECALLED:
+            self.recalled[fetch, args] = found
+        return found
+
+    def check_may_commit(self) -> None:
+        if self.recalled is not None:
+            raise MustList
 
 
 @dataclass(frozen=True)

@@ -28,6 +28,7 @@ from upwell._files import zarr_target
 from upwell._files.outgoing import plain
 from upwell._fills import fill_of
 from upwell._serving.callers import shared_handle
+from upwell._serving.recalling import with_one_listing
 from upwell._serving.unpacking import Unpacked
 from upwell._serving.versions import Shown, check_meaning, check_unchanged, note_opened, note_served
 from upwell._serving.views import Query, Reply, Steps, fetch_dated, read_cells
@@ -190,7 +191,7 @@ def _steps_beside(query: Query, array: Contents) -> Steps:
         return Steps()
     if parent := array.name.rpartition("/")[0]:
         try:
-            return Steps.of(Contents.fetch(query.session, parent, levels=1), query.address)
+            return Steps.of(query.listed(Contents.fetch, parent, 1), query.address)
         except (NotFound, PermissionDenied):  # It is outside the snapshot, or the user's groups.
             pass
     return Steps.of(array, query.address)
@@ -198,7 +199,7 @@ def _steps_beside(query: Query, array: Contents) -> Steps:
 
 def _check_since(query: Query, array: Contents) -> None:
     """Lists the array again, and raises if its labels or its cells have changed."""
-    check_meaning(query, now := fetch_dated(query.session, array.name, levels=0))
+    check_meaning(query, now := query.listed(fetch_dated, array.name, 0))
     for info in now.arrays.values():
         check_unchanged(query, now, info)
 
@@ -211,7 +212,7 @@ def _lone_documents(query: Query, array: Contents, version: int) -> dict[str, An
 
 
 def _document(query: Query, name: str, wanted: str) -> Any:
-    node, version = Contents.fetch(query.session, name, levels=0), 3 if wanted == "zarr.json" else 2
+    node, version = query.listed(Contents.fetch, name, 0), 3 if wanted == "zarr.json" else 2
     if node.lone:
         return _lone_documents(query, node, version).get(wanted)
     if wanted == "zarr.json":
@@ -228,7 +229,7 @@ def _document(query: Query, name: str, wanted: str) -> Any:
 
 def version_2_documents(query: Query, name: str) -> dict[str, dict[str, Any]]:
     """Those of an array, or of a group and all below it, by their relative paths."""
-    if (node := Contents.fetch(query.session, name, levels=0)).lone:
+    if (node := query.listed(Contents.fetch, name, 0)).lone:
         return {"": _lone_documents(query, node, 2)}
     return _tree_documents(query, name, 2)
 
@@ -242,7 +243,7 @@ def _find_chunk(query: Query) -> tuple[Contents, str]:
     failure: Exception = NotFound(f"{query.address.path!r} is not a chunk of any array")
     for end in (match.start() for match in _CHUNK_KEY.finditer(query.address.path)):
         try:
-            if (node := Contents.fetch(query.session, query.address.path[:end], levels=0)).lone:
+            if (node := query.listed(Contents.fetch, query.address.path[:end], 0)).lone:
                 return node, query.address.path[end + 1 :]
         except (NotFound, PermissionDenied) as error:
             failure = error
@@ -300,13 +301,14 @@ def _cells(
             return read_cells(array._native, info, taken)
     cells = np.asarray(array[(*(slice(span.start, span.stop) for span in taken), ...)])
     # It may have been withdrawn and written again meanwhile.
-    now = Contents.fetch(query.session, node.name, levels=0)
+    now = query.listed(Contents.fetch, node.name, 0)
     _shown_chunk(query, now, _steps_beside(query, now), position)
     stale = {step for one in (info, *now.arrays.values()) for step in stale_steps(one)}
     return blank(cells, info.spec, taken, [*stale])
 
 
-def _chunk(query: Query) -> Any:
+def _chunk(query: Query) -> tuple[Any, str]:
+    """Its bytes, and its array's name."""
     node, key = _find_chunk(query)
     (info,), own = node.arrays.values(), _steps_beside(query, node)
     shape, chunks = shape_of(info.spec), _chunks(query, info, own)
@@ -317,7 +319,7 @@ def _chunk(query: Query) -> Any:
     taken = _within(position, chunks, shape)
     check_unchanged(query, node, info)
     if note_served(query, [(info, asked)]):
-        node = Contents.fetch(query.session, node.name, levels=0)
+        node = query.listed(Contents.fetch, node.name, 0)
         own = _steps_beside(query, node)
         (info,) = node.arrays.values()
         _shown_chunk(query, node, own, position)
@@ -329,14 +331,14 @@ def _chunk(query: Query) -> Any:
         cells[tuple(map(slice, inside.shape))] = inside
     cells = form.source.values(cells)
     if form.settings["dtype"] is str:
-        return numcodecs.VLenUTF8().encode(cells.astype(object).reshape(-1))
+        return numcodecs.VLenUTF8().encode(cells.astype(object).reshape(-1)), node.name
     data = cells.reshape(-1).view(np.uint8).data
-    return gzip.compress(data, mtime=0) if _is_gzipped(form, chunks) else data
+    return gzip.compress(data, mtime=0) if _is_gzipped(form, chunks) else data, node.name
 
 
 def answer(query: Query) -> Reply:
     if is_chunk(query.address.path):
-        return Reply("application/octet-stream", [_chunk(query)])
+        return Reply("application/octet-stream", [with_one_listing(query, _chunk)])
     name, _, wanted = query.address.path.rpartition("/")
     document = _document(query, name, wanted) if name and wanted in _DOCUMENTS else None
     if document is None:
