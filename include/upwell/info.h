@@ -41,6 +41,8 @@ struct WriteInfo {
   ServedInfo published;
 };
 
+struct ListedArray;
+
 struct ArrayInfo {
   std::uint64_t id = 0;
   ArraySpec spec;
@@ -67,6 +69,7 @@ struct ArrayInfo {
   bool has_own_window = false;  // `retained_steps` is its own, even if that keeps all.
   // Only in a listing of the present, once all nodes run 0.5.0.
   std::optional<WriteInfo> writes = {};
+  std::shared_ptr<const ListedArray> listed = {};  // Only in a listing. See `Cluster::OpenArray`.
 };
 
 // Arrays and groups, as they all were at one version.

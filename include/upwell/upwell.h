@@ -160,6 +160,8 @@ class Cluster {
   // With `snapshot`, the handle reads that snapshot, keeps it alive, and refuses writes.
   Result<Array> OpenArray(const std::string& name, const Snapshot* snapshot = nullptr) const;
   Result<Array> OpenArray(std::uint64_t id, const Snapshot* snapshot = nullptr) const;
+  // An array of one of this connection's listings opens as it was then, and no node is asked.
+  Result<Array> OpenArray(const ArrayInfo& array, const Snapshot* snapshot = nullptr) const;
   // The array or group of that name with all below it. "" lists everything. With `levels`, it goes
   // no further down than that: 1 gives what is directly in the group, and 0 nothing below it.
   Result<Listing> List(const std::string& name = "", const Snapshot* snapshot = nullptr,

@@ -45,6 +45,8 @@ void BindCluster(nb::module_& module) {
       nb::overload_cast<const std::string&, const Snapshot*>(&Cluster::OpenArray, nb::const_);
   const auto open_by_id =
       nb::overload_cast<std::uint64_t, const Snapshot*>(&Cluster::OpenArray, nb::const_);
+  const auto open_listed =
+      nb::overload_cast<const ArrayInfo&, const Snapshot*>(&Cluster::OpenArray, nb::const_);
   nb::class_<Cluster>(module, "Cluster")
       .def_static("connect", Connect, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
                   nb::arg().none())
@@ -52,6 +54,7 @@ void BindCluster(nb::module_& module) {
       .def("create_group", Blocking(&Cluster::CreateGroup))
       .def("open_array", Blocking(open_by_name), nb::arg(), nb::arg().none())
       .def("open_array", Blocking(open_by_id), nb::arg(), nb::arg().none())
+      .def("open_array", Blocking(open_listed), nb::arg(), nb::arg().none())
       .def("listing", Blocking(&Cluster::List), nb::arg(), nb::arg().none(), nb::arg().none())
       .def("commit", Blocking(&Cluster::Commit))
       .def("prepare", Prepare)

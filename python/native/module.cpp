@@ -14,6 +14,7 @@ NB_MODULE(_native, module) {
   upwell::python::BindSource(module);
   upwell::python::BindTransaction(module);
   upwell::python::BindArray(module);
+  upwell::python::BindBatch(module);
   upwell::python::BindStream(module);
   upwell::python::BindCluster(module);
 }

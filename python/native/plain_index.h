@@ -22,6 +22,12 @@ struct PlainIndex {
   std::span<const std::int64_t> result_shape() const {
     return {result_extents.data(), result_rank};
   }
+  // With `sees_restarts`, the read fails if steps have been withdrawn since `info`.
+  ReadOptions Options(const ArrayInfo& info, bool sees_restarts) const {
+    if (sees_restarts && shape_version == 0)
+      return {.shape_version = info.shape_version, .any_steps = true};
+    return {.shape_version = shape_version, .any_steps = any_steps};
+  }
 };
 
 // Takes integers in range and forward slices that select something. Anything else, right or wrong,

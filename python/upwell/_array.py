@@ -21,7 +21,6 @@ from upwell._dates import DatesOrSteps, as_steps
 from upwell._declaring import checked_count, is_finished
 from upwell._fills import fill_of
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
-from upwell._interrupts import threads
 from upwell._layouts import Layout, layout_chunks
 from upwell._session import Session
 from upwell._spec import Chunks, dims_of, extents, shape_of
@@ -31,7 +30,6 @@ from upwell.errors import Dropped, NotFound
 
 # Copies of one pickled handle are one reader in each process, so the prefetcher sees their sweep.
 MAX_SHARED_HANDLES = 1024
-OPEN_THREADS = 16
 
 _NOT_ITS_CELLS = "a handle is not its cells; compare array[...] instead"
 
@@ -382,11 +380,8 @@ class Indexer:
         self.array._write(key, value, self.planner)
 
 
-def open_arrays(session: Session, targets: Mapping[str, str | int]) -> dict[str, Array]:
-    """Opens arrays by name or id, many at once, since each takes a round through the log."""
-    with threads(OPEN_THREADS) as pool:
-        natives = pool.map(session.open_array, targets.values())
-        return {key: Array(session, native) for key, native in zip(targets, natives, strict=True)}
+def open_arrays(session: Session, listed: Mapping[str, _native.ArrayInfo]) -> dict[str, Array]:
+    return {key: Array(session, session.open_array(info)) for key, info in listed.items()}
 
 
 @functools.lru_cache(MAX_SHARED_HANDLES)

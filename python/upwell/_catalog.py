@@ -100,7 +100,7 @@ class Contents:
         return {name: self.arrays[name] for name in names if name in self.arrays}
 
     def open(self, session: Session) -> dict[str, Array]:
-        return open_arrays(session, {name: info.id for name, info in self.arrays.items()})
+        return open_arrays(session, self.arrays)
 
     def sizes(self) -> dict[str, int]:
         return {

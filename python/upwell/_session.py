@@ -70,8 +70,9 @@ class Session:
     temporary: bool = False  # Whether leaving a `with` block releases the snapshot.
     process: int = field(default_factory=os.getpid)  # A forked child's block releases nothing.
 
-    def open_array(self, name_or_id: str | int) -> _native.Array:
-        return self.client.open_array(name_or_id, self.snapshot)
+    def open_array(self, array: str | int | _native.ArrayInfo) -> _native.Array:
+        """By its name or id, or from one of this session's listings, which asks no node."""
+        return self.client.open_array(array, self.snapshot)
 
     def list(
         self, name: str, levels: int | None = None, *, missing_ok: bool = True

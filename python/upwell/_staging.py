@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any
 
 from upwell import _attributes, _native
-from upwell._array import Array, open_arrays
+from upwell._array import Array
 from upwell._catalog import Contents, exists
 from upwell._commit import Draft, commit
 from upwell._files import overwrites
@@ -221,7 +221,10 @@ class Staging:
         return Array(self.session, self.session.open_array(self._name(path)))
 
     def arrays(self, paths: Iterable[str]) -> dict[str, Array]:
-        return open_arrays(self.session, {path: self._name(path) for path in paths})
+        listing = self.session.list(self._group, missing_ok=False)
+        listed = {info.spec.name: info for info in listing.arrays}
+        wanted = {path: listed.get(self._name(path), self._name(path)) for path in paths}
+        return {path: Array(self.session, self.session.open_array(a)) for path, a in wanted.items()}
 
     def _publish(self, draft: Draft) -> None:
         for info in self.session.list(self._group).arrays:

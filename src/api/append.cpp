@@ -409,6 +409,26 @@ class AppendPlanner {
   std::int64_t next_ = 0;  // The first of the withdrawn steps at the end, or else the end.
 };
 
+// Where steps can only go to the end, stored labels matter just if a given one may repeat them.
+Status ReadStoredLabels(const Cluster& cluster, const NewSteps& steps,
+                        const Transaction& transaction, std::vector<SeriesArray>& arrays) {
+  const std::int64_t end = steps.step.value_or(arrays.front().shape[arrays.front().axis]);
+  const bool go_to_end = std::ranges::all_of(arrays, [end](const SeriesArray& array) {
+    return array.shape[array.axis] == end && array.info->spec.shape[array.axis] == end &&
+           array.info->withdrawn.empty() && array.last_run >= end;
+  });
+  for (SeriesArray& array : arrays) {
+    if (array.given.empty()) continue;
+    if (go_to_end && !array.is_other_time) {
+      UPWELL_LET(follow, FollowManyLabels(cluster, *array.info, array.given));
+      if (follow) continue;
+    }
+    UPWELL_LET(stored, ReadLabels(cluster, *array.info, transaction));
+    array.stored = std::move(stored);
+  }
+  return {};
+}
+
 Status TakesOtherArrays(const std::string& dim) {
   return Error(Code::kInvalidArgument,
                "an append takes steps of the arrays that have '{}' in the group's run and members",
@@ -461,8 +481,6 @@ Result<Range> GroupSteps::AppendToRun(const Cluster& cluster, const NewSteps& st
       array.is_other_time = other_times.contains(info.spec.name);
       if (!IsCoordinate(info.spec, dim_) && !array.is_other_time) continue;
       array.given = ParseLabels(info, *cells->second);
-      UPWELL_LET(stored, ReadLabels(cluster, info, transaction));
-      array.stored = std::move(stored);
     }
   }
   if (arrays.empty() || given != steps.cells.size() || steps.count < 0)
@@ -472,6 +490,7 @@ Result<Range> GroupSteps::AppendToRun(const Cluster& cluster, const NewSteps& st
                  "an append along '{}' needs exactly the arrays that have it, and lacks '{}'", dim_,
                  fmt::join(lacking, "', '"));
   }
+  UPWELL_TRY(ReadStoredLabels(cluster, steps, transaction, arrays));
   std::ranges::stable_sort(arrays, {}, [](const SeriesArray& array) {
     return std::ranges::count(array.info->spec.name, '/');
   });

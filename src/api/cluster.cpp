@@ -24,11 +24,22 @@ std::optional<SnapshotInfo> InfoOrNone(const Snapshot* snapshot) {
   return snapshot != nullptr ? std::optional(snapshot->info()) : std::nullopt;
 }
 
-Result<Array> Open(const std::shared_ptr<Cluster::State>& cluster,
-                   const std::variant<std::string, ArrayId>& array, const Snapshot* snapshot) {
-  UPWELL_LET(reader, cluster->Run(OpenArray, array, InfoOrNone(snapshot)));
+template <typename Opener, typename Wanted>
+Result<Array> Open(const std::shared_ptr<Cluster::State>& cluster, Opener open, const Wanted& array,
+                   const Snapshot* snapshot) {
+  UPWELL_LET(reader, cluster->Run(open, array, InfoOrNone(snapshot)));
   const auto held = snapshot != nullptr ? std::optional(*snapshot) : std::nullopt;
   return Array(std::make_shared<Array::State>(cluster, std::move(reader), held));
+}
+
+Task<Result<std::shared_ptr<Reader>>> OpenByInfo(Client& client, const ArrayInfo& array,
+                                                 std::optional<SnapshotInfo> snapshot) {
+  const auto identity = [](const std::optional<SnapshotInfo>& of) {
+    return of ? std::optional(std::tuple(of->name, of->version, of->id)) : std::nullopt;
+  };
+  if (array.listed && identity(array.listed->snapshot) == identity(snapshot))
+    co_return OpenListed(client, *array.listed);
+  co_return co_await OpenArray(client, ArrayId{array.id}, std::move(snapshot));
 }
 
 Task<Result<AdminProgress>> AdministerAfter(Client& client, Duration pause,
@@ -148,11 +159,15 @@ Result<std::string> Cluster::CreateGroup(const std::string& name, Attributes att
 }
 
 Result<Array> Cluster::OpenArray(const std::string& name, const Snapshot* snapshot) const {
-  return Open(state_, name, snapshot);
+  return Open(state_, upwell::OpenArray, name, snapshot);
 }
 
 Result<Array> Cluster::OpenArray(std::uint64_t id, const Snapshot* snapshot) const {
-  return Open(state_, ArrayId{id}, snapshot);
+  return Open(state_, upwell::OpenArray, ArrayId{id}, snapshot);
+}
+
+Result<Array> Cluster::OpenArray(const ArrayInfo& array, const Snapshot* snapshot) const {
+  return Open(state_, OpenByInfo, array, snapshot);
 }
 
 Result<Listing> Cluster::List(const std::string& name, const Snapshot* snapshot,

@@ -7,6 +7,7 @@
 
 #include "api/coding.h"
 #include "base/range_set.h"
+#include "base/scope.h"
 #include "base/status.h"
 #include "client/cluster/metadata.h"
 #include "client/read/read.h"
@@ -16,6 +17,16 @@
 
 namespace upwell {
 namespace {
+
+constexpr std::size_t kComparisonsAtOnce = 128;
+// Fewer are read in about the time that the nodes take to find their greatest.
+constexpr std::int64_t kManyLabels = 4096;
+
+// Which type the cells count as, and which of them are missing.
+Reduction CodingOf(const ArraySpec& coordinate) {
+  const auto coded = WithCoding({.statistic = Statistic::kCount}, coordinate);
+  return coded.ok() ? *coded : Reduction{.statistic = Statistic::kCount, .dtype = coordinate.dtype};
+}
 
 std::int64_t LabelBytes(const ArrayInfo& coordinate) {
   const std::vector<std::int64_t>& shape = coordinate.spec.shape;
@@ -106,9 +117,7 @@ std::set<std::string> OtherTimes(const std::vector<ArrayInfo>& arrays, const std
 }
 
 std::vector<StepLabel> ParseLabels(const ArrayInfo& coordinate, std::span<const std::byte> cells) {
-  const Reduction plain{.statistic = Statistic::kCount, .dtype = coordinate.spec.dtype};
-  const auto coded = WithCoding({.statistic = Statistic::kCount}, coordinate.spec);
-  const Reduction& coding = coded.ok() ? *coded : plain;
+  const Reduction coding = CodingOf(coordinate.spec);
   const std::size_t width = LabelBytes(coordinate);
   std::vector<StepLabel> labels(cells.size() / width);
   const auto cell = [&](std::size_t step) {
@@ -131,6 +140,25 @@ std::vector<StepLabel> ParseLabels(const ArrayInfo& coordinate, std::span<const 
   return labels;
 }
 
+Result<bool> FollowManyLabels(const Cluster& cluster, const ArrayInfo& coordinate,
+                              const std::vector<StepLabel>& given) {
+  const std::int64_t length = coordinate.spec.shape[0];
+  if (length < kManyLabels || !coordinate.dropped.empty() || given.empty() ||
+      !std::holds_alternative<long double>(given.front()) ||
+      std::ranges::adjacent_find(given, std::greater_equal()) != given.end()) {
+    return false;
+  }
+  const std::string dtype = CodingOf(coordinate.spec).dtype;
+  UPWELL_LET(array, cluster.OpenArray(coordinate));
+  const Reduction greatest{
+      .statistic = Statistic::kMax, .over = {0}, .decode = false, .dtype = dtype};
+  UPWELL_LET(found, array.Reduce(Box{{0, length}}, greatest));
+  const long double first = std::get<long double>(given.front());
+  if (found.integers.empty()) return first > found.values[0];
+  return dtype.starts_with('u') ? first > static_cast<std::uint64_t>(found.integers[0])
+                                : first > found.integers[0];
+}
+
 Result<std::vector<StepLabel>> ReadLabels(const Cluster& cluster, const ArrayInfo& coordinate,
                                           const Transaction& transaction) {
   const std::vector<std::int64_t>& shape = coordinate.spec.shape;
@@ -146,7 +174,7 @@ Result<std::vector<StepLabel>> ReadLabels(const Cluster& cluster, const ArrayInf
       stored.Remove(run.start, run.stop);
   }
   for (const Range& run : stored.Ranges()) {
-    UPWELL_LET(array, cluster.OpenArray(coordinate.id));
+    UPWELL_LET(array, cluster.OpenArray(coordinate));
     Box box{run};
     if (shape.size() == 2) box.push_back({0, shape[1]});
     std::vector<std::byte> cells(run.count() * LabelBytes(coordinate));
@@ -193,6 +221,11 @@ Task<Result<std::optional<Transaction>>> NoteRelabelling(Client& client, NamedLa
   for (const Edit& edit : transaction.edits) {
     if (const auto* take = std::get_if<edit::Take>(&edit)) appended.insert(take->array);
   }
+  const auto note = [&](std::uint64_t array) {
+    if (!noted) noted = transaction;
+    noted->edits.emplace_back(edit::Take{.array = array, .relabels = true});
+  };
+  std::vector<std::pair<const BoxWrite*, bool>> to_coordinates;  // And whether each changes labels.
   std::uint64_t settled = 0;
   // Every rank's tile changes with its neighbours', and thousands must not list their group.
   const bool asks_for_names = !transaction.share || transaction.share->rank == 0;
@@ -210,15 +243,25 @@ Task<Result<std::optional<Transaction>>> NoteRelabelling(Client& client, NamedLa
       settled = write.array;
       continue;
     }
-    auto comparing =
-        is_own ? ChangesLabels(client, write) : named.AreChangedBy(client, write, facts->entry);
-    UPWELL_CO_LET(changes, co_await comparing);
+    if (is_own) {
+      to_coordinates.emplace_back(&write, false);
+      continue;
+    }
+    UPWELL_CO_LET(changes, co_await named.AreChangedBy(client, write, facts->entry));
     if (!changes) continue;
-    if (!is_own && IsOtherTime(facts->info.spec, spec.order))
+    if (IsOtherTime(facts->info.spec, spec.order))
       UPWELL_CO_TRY(co_await ChangesLabels(client, write));
-    if (!noted) noted = transaction;
-    noted->edits.emplace_back(edit::Take{.array = write.array, .relabels = true});
-    if (!is_own) settled = write.array;
+    note(write.array);
+    settled = write.array;
+  }
+  const auto compare = [&](std::size_t i) -> Task<Status> {
+    UPWELL_CO_LET(changes, co_await ChangesLabels(client, *to_coordinates[i].first));
+    to_coordinates[i].second = changes;
+    co_return Status();
+  };
+  UPWELL_CO_TRY(co_await ForEach(to_coordinates.size(), kComparisonsAtOnce, compare));
+  for (const auto& [write, changes] : to_coordinates) {
+    if (changes) note(write->array);
   }
   co_return noted;
 }

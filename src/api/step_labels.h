@@ -32,6 +32,11 @@ std::set<std::string> OtherTimes(const std::vector<ArrayInfo>& arrays, const std
 // `cells` are some steps of the coordinate.
 std::vector<StepLabel> ParseLabels(const ArrayInfo& coordinate, std::span<const std::byte> cells);
 
+// True only if it has many labels, and the `given` ones rise from above all of them. No label
+// travels for that.
+Result<bool> FollowManyLabels(const Cluster& cluster, const ArrayInfo& coordinate,
+                              const std::vector<StepLabel>& given);
+
 // All of its labels, with those of the transaction's appends.
 Result<std::vector<StepLabel>> ReadLabels(const Cluster& cluster, const ArrayInfo& coordinate,
                                           const Transaction& transaction);

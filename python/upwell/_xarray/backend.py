@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
+from numpy.typing import NDArray
 from xarray.backends import (
     AbstractDataStore,
     BackendEntrypoint,
@@ -27,9 +28,9 @@ from upwell._runs import published_runs
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._xarray import accessor, foresight, hooks
-from upwell._xarray.cells import BlankedCells, KeptLabels, LazyCells
+from upwell._xarray.cells import BlankedCells, KeptLabels, LazyCells, kept_labels
 from upwell._xarray.dates import as_dates
-from upwell._xarray.restarts import RestartGuard, RestartGuards
+from upwell._xarray.restarts import MAX_IDLE_LABELS, RestartGuard, RestartGuards
 from upwell.errors import NotFound
 
 
@@ -64,6 +65,7 @@ class _Cells(LazyCells):
         super().__init__(array, shape, dtype, guard)
         foresight.handles.setdefault(array._token, array)
         hooks.watch_chunking()
+        hooks.watch_loading()
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _unpickled, (self.handle, self.shape, self.dtype, self.guard)
@@ -113,10 +115,29 @@ def _published(root: Contents) -> dict[str, dict[str, Any]]:
     }
 
 
+def _read_indexes(session: Session, groups: list[Contents]) -> dict[int, NDArray[Any]]:
+    """Coordinates of dimensions, all at once and by their ids. It may leave any out."""
+    infos = [
+        info
+        for group in groups
+        for name, info in group.arrays.items()
+        if dims_of(info.spec) == (name,) and not info.dropped
+        if info.spec.shape[0] <= MAX_IDLE_LABELS or has_time_units(cf_attrs(info.spec))
+    ]
+    found = _native.read_each(
+        [
+            (session.open_array(i), slice(i.spec.shape[0]), np.dtype(i.spec.dtype), False)
+            for i in infos
+        ]
+    )
+    return {info.id: cells for info, cells in zip(infos, found, strict=True) if cells is not None}
+
+
 def _decode(
     session: Session,
     contents: Contents,
     steps: dict[str, Any],
+    indexes: dict[int, NDArray[Any]],
     restarts: RestartGuards,
     **options: Any,
 ) -> xr.Dataset:
@@ -133,9 +154,11 @@ def _decode(
         dtype = np.dtype(object) if _attributes.note(spec.attributes, "text") else array.dtype
         cells: LazyCells = _Cells(array, shape_of(spec), dtype, guards.get(name))
         if dims == [name] and info.dropped:
-            cells = KeptLabels(array, info, dtype)
+            cells = KeptLabels(array, kept_labels(array, info, dtype))
         elif info.late and info.withdrawn and spec.order in steps:
             cells = BlankedCells(cells, info)
+        elif info.id in indexes:
+            cells = KeptLabels(array, np.asarray(indexes[info.id], dtype))
         encoding = {"preferred_chunks": dict(zip(dims, array.chunks, strict=True))}
         variable = xr.Variable(dims, LazilyIndexedArray(cells), attrs[name], encoding)
         if has_time_units(dated[name]) and dtype.kind in "iuf":
@@ -184,13 +207,15 @@ class UpwellBackend(BackendEntrypoint):
         """Takes xarray's options, and `snapshot`, `group`, `credentials` and `published`, which
         shows only the steps that are published and not dropped."""
         session, root, steps = _fetch(filename_or_obj, options)
-        return _decode(session, root, steps.get("", {}), RestartGuards(), **options)
+        indexes = _read_indexes(session, [root])
+        return _decode(session, root, steps.get("", {}), indexes, RestartGuards(indexes), **options)
 
     def open_groups_as_dict(self, filename_or_obj: Any, **options: Any) -> dict[str, xr.Dataset]:
         session, root, steps = _fetch(filename_or_obj, options)
-        restarts = RestartGuards()
+        indexes = _read_indexes(session, [group for _, group in root.walk()])
+        restarts = RestartGuards(indexes)
         return {
-            f"/{path}": _decode(session, group, steps.get(path, {}), restarts, **options)
+            f"/{path}": _decode(session, group, steps.get(path, {}), indexes, restarts, **options)
             for path, group in root.walk()
         }
 

@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 import traceback
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -74,7 +75,7 @@ def _arrange_points(
 
 
 def _label(key: Key) -> tuple[Any, ...]:
-    parts = ((i.shape, i.tobytes()) if isinstance(i, np.ndarray) else str(i) for i in key.tuple)
+    parts = [(i.shape, i.tobytes()) if isinstance(i, np.ndarray) else str(i) for i in key.tuple]
     return isinstance(key, indexing.VectorizedIndexer), *parts
 
 
@@ -114,6 +115,14 @@ class Delivery:
 
 
 deliveries = weakref.WeakValueDictionary[int, Delivery]()
+
+# While a dataset is being loaded, the cells that were read for it.
+Early = dict[tuple[Any, ...], NDArray[Any]]
+early = contextvars.ContextVar[Early | None]("early", default=None)
+
+
+def _deliveries() -> list[Delivery]:
+    return [delivery for ref in deliveries.valuerefs() if (delivery := ref())]
 
 
 def is_probe(key: Key, dtype: np.dtype[Any]) -> bool:
@@ -157,7 +166,7 @@ class LazyCells(BackendArray):
 
     def _read(self, key: Key) -> Any:
         native, guarded = self.handle._native, self.guard is not None
-        for delivery in filter(None, (ref() for ref in deliveries.valuerefs())):
+        for delivery in _deliveries():
             if delivery.handle is self.handle and (taken := delivery.take(_label(key))) is not None:
                 return taken
         items, planner, arrange = self._request(key)
@@ -168,14 +177,20 @@ class LazyCells(BackendArray):
             return cells
         return arrange(_reading.read(native, items, planner, sees_restarts=guarded))
 
+    def holds(self, items: tuple[Any, ...], guard: RestartGuard, before: object) -> bool:
+        """Whether cells that were just read may be used. `before` are the restarts until then."""
+        guard.check(self.handle._native.info(), items)
+        return guard.restarts() == before
+
     def _guarded(self, key: Key, guard: RestartGuard) -> Any:
         while True:
             before, cells = guard.restarts(), self._read(key)
-            guard.check(self.handle._native.info(), self.pinned(key.tuple))
-            if guard.restarts() == before:
+            if self.holds(self.pinned(key.tuple), guard, before):
                 return cells
 
     def __getitem__(self, key: Key) -> NDArray[Any]:
+        if (waiting := early.get()) and (self, _label(key)) in waiting:
+            return np.asarray(waiting.pop((self, _label(key))), self.dtype)
         try:
             cells = self._guarded(key, self.guard) if self.guard else self._read(key)
         except Dropped:
@@ -188,20 +203,45 @@ class LazyCells(BackendArray):
         return await asyncio.to_thread(self.__getitem__, key)
 
 
-class KeptLabels(LazyCells):
-    """A coordinate whose dropped steps read as missing: xarray needs all of it to open."""
+def read_each(reads: Sequence[tuple[LazyCells, Key]]) -> Early:
+    """Makes the small and plain ones at once, unless they are being delivered."""
+    delivered = {delivery.handle for delivery in _deliveries()}
+    own = [
+        (lazy, key, lazy.pinned(key.tuple)) for lazy, key in reads if lazy.handle not in delivered
+    ]
+    restarts = [lazy.guard and lazy.guard.restarts() for lazy, *_ in own]
+    results = _native.read_each(
+        [
+            (lazy.handle._native, items, lazy.handle.dtype, bool(lazy.guard))
+            for lazy, _, items in own
+        ]
+    )
+    found: Early = {}
+    for (lazy, key, items), before, cells in zip(own, restarts, results, strict=True):
+        if cells is not None and (not lazy.guard or lazy.holds(items, lazy.guard, before)):
+            found[lazy, _label(key)] = cells
+    return found
 
-    def __init__(self, array: Array, info: _native.ArrayInfo, dtype: np.dtype[Any]) -> None:
-        can_say_so = fill_means_missing(info.spec)
-        super().__init__(
-            array, tuple(info.spec.shape), dtype if can_say_so else np.result_type(dtype, float)
-        )
-        self._labels = np.full(self.shape, array.fill_value if can_say_so else np.nan, self.dtype)
-        for run in kept_runs(info):
-            self._labels[run] = cast_exactly(array[run], self.dtype, array.name)
+
+def kept_labels(array: Array, info: _native.ArrayInfo, dtype: np.dtype[Any]) -> NDArray[Any]:
+    """Those of dropped steps are missing: xarray needs all of a coordinate to open."""
+    can_say_so = fill_means_missing(info.spec)
+    dtype = dtype if can_say_so else np.result_type(dtype, float)
+    labels = np.full(info.spec.shape, array.fill_value if can_say_so else np.nan, dtype)
+    for run in kept_runs(info):
+        labels[run] = cast_exactly(array[run], dtype, array.name)
+    return labels
+
+
+class KeptLabels(LazyCells):
+    """The coordinate of a dimension, as it was when the dataset was opened."""
+
+    def __init__(self, array: Array, labels: NDArray[Any]) -> None:
+        super().__init__(array, labels.shape, labels.dtype)
+        self._labels = labels
 
     def __getitem__(self, key: Key) -> NDArray[Any]:
-        return np.asarray(self._labels[key.tuple], self.dtype)
+        return np.array(self._labels[key.tuple], self.dtype)
 
 
 class BlankedCells(LazyCells):

@@ -6,7 +6,7 @@ and units of time. Values in memory and in dask take the same path.
 
 import warnings
 from collections.abc import Callable, Mapping
-from functools import partial
+from functools import lru_cache, partial
 from typing import Any
 
 import cftime
@@ -26,6 +26,8 @@ CODING_KEYS = (*SCALE_KEYS, *MARKER_KEYS, "_Unsigned", "_Encoding", "units", "ca
 FLOAT_TIME_ERROR = np.timedelta64(10, "us")
 # Cells are encoded in runs, so that the copies on the way stay small.
 RUN_CELLS = 1 << 18
+MAX_REMEMBERED_AXES = 32
+MAX_REMEMBERED_AXIS_BYTES = 64 << 10
 # Calendars with years of one length have them. xarray reads them, but cannot write them.
 _LONG_UNITS = ("month", "common_year")
 
@@ -86,6 +88,26 @@ def _counted(
     )
 
 
+@lru_cache(MAX_REMEMBERED_AXES)
+def _counted_axis(
+    times: bytes, like: np.dtype[Any], dtype: np.dtype[Any], exact: bool, **coding: str
+) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+    return _counted(np.frombuffer(times, like), dtype, coding, exact)
+
+
+def _counted_once(
+    values: NDArray[Any], dtype: np.dtype[Any], coding: Mapping[str, Any], exact: bool
+) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+    """xarray takes milliseconds for the shortest axis. It is counted to choose its units, then to
+    store it, and again for each group of a tree."""
+    is_axis = values.dtype.kind in "Mm" and values.nbytes <= MAX_REMEMBERED_AXIS_BYTES
+    if not is_axis or coding.keys() & SCALE_KEYS:
+        return _counted(values, dtype, coding, exact)
+    units = {key: coding[key] for key in ("units", "calendar") if key in coding}
+    counts, kept = _counted_axis(values.tobytes(), values.dtype, dtype, exact, **units)
+    return counts.copy(), kept.copy()
+
+
 def _marker(dtype: np.dtype[Any], coding: Mapping[str, Any], values: NDArray[Any]) -> Any:
     """The cell for a missing value, or None if there is none."""
     if (declared := markers(coding, dtype)).size:
@@ -113,7 +135,7 @@ def _encode_run(
     if is_time(values) or coding.keys() & SCALE_KEYS:
         try:
             with warnings.catch_warnings(action="ignore"):  # Of changes, which are refused below.
-                counts, kept = _counted(values, counting, coding, exact)
+                counts, kept = _counted_once(values, counting, coding, exact)
         except (TypeError, ValueError, OverflowError) as error:  # As for dates of two calendars.
             raise _unfit(label, dtype, coding, values[0]) from error
     else:

@@ -176,7 +176,7 @@ class Update:
                 elif info:
                     infos[name] = info
             encoded = encode_like(variables, {**stored.own(path), **infos})
-            arrays = open_arrays(self.session, {name: info.id for name, info in infos.items()})
+            arrays = open_arrays(self.session, infos)
             given = {n: _Given(arrays[n], encoded[n], i.shape_version) for n, i in infos.items()}
             spans = self._spans(dataset, given, stored.sizes(path))
             for name, variable in variables.items():

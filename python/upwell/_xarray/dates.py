@@ -15,8 +15,19 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from upwell._fills import NOT_A_TIME
-from upwell._xarray.cells import LazyCells, is_probe
+from upwell._xarray.cells import KeptLabels, LazyCells, is_probe
 from upwell.errors import Dropped
+
+
+def _known(plain: xr.Variable) -> NDArray[np.bool_]:
+    counts = plain.values
+    return np.asarray(~np.isnan(counts) & (counts != NOT_A_TIME))
+
+
+def _dated(variable: xr.Variable, plain: xr.Variable, dates: Any) -> xr.Variable:
+    encoding = variable.encoding | plain.encoding
+    encoding |= {key: plain.attrs.pop(key) for key in ("units", "calendar") if key in plain.attrs}
+    return xr.Variable(variable.dims, dates, plain.attrs, encoding)
 
 
 class _LazyDates(BackendArray):
@@ -31,9 +42,16 @@ class _LazyDates(BackendArray):
         options = self._options | options | {"decode_coords": False}
         return xr.decode_cf(stored, **options).variables[self._name]
 
-    def known(self, counts: NDArray[Any]) -> NDArray[np.bool_]:
-        plain = self.decoded(counts, self._attrs, decode_times=False, decode_timedelta=False).values
-        return np.asarray(~np.isnan(plain) & (plain != NOT_A_TIME))
+    def plain(self, counts: NDArray[Any]) -> xr.Variable:
+        return self.decoded(counts, self._attrs, decode_times=False, decode_timedelta=False)
+
+    def dates(self, counts: NDArray[Any], known: NDArray[np.bool_]) -> NDArray[Any]:
+        dates = self.decoded(counts[known], self._attrs).values if known.any() else None
+        dtype = self.dtype if dates is None else dates.dtype
+        cells = np.full(counts.shape, np.nan if dtype.kind == "O" else "NaT", dtype)
+        if dates is not None:
+            cells[known] = dates
+        return cells
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
         try:
@@ -42,13 +60,7 @@ class _LazyDates(BackendArray):
             if not is_probe(key, self.dtype):
                 raise
             return np.array(np.nan, object)
-        known = self.known(counts.ravel()).reshape(counts.shape)
-        dates = self.decoded(counts[known], self._attrs).values if known.any() else None
-        dtype = self.dtype if dates is None else dates.dtype
-        cells = np.full(counts.shape, np.nan if dtype.kind == "O" else "NaT", dtype)
-        if dates is not None:
-            cells[known] = dates
-        return cells
+        return self.dates(counts, _known(self.plain(counts.ravel())).reshape(counts.shape))
 
     async_getitem = LazyCells.async_getitem
 
@@ -66,16 +78,17 @@ def as_dates(
     if not wanted or name in ([skipped] if isinstance(skipped, str) else skipped):
         return variable
     dates = _LazyDates(name, cells, attrs, {**options, "drop_variables": None})
+    if isinstance(cells, KeptLabels):
+        plain = dates.plain(counts := variable.values)
+        if (known := _known(plain)).any():
+            return _dated(variable, plain, dates.dates(counts, known))
     ends = np.empty(0, cells.dtype)
     for end in (0, -1) if variable.size else ():
         with contextlib.suppress(Dropped):
             ends = np.append(ends, cells[indexing.BasicIndexer((end,) * variable.ndim)])
-    ends = ends[dates.known(ends)]
+    ends = ends[_known(dates.plain(ends))]
     # The first and last dates choose between NumPy's and cftime's. Without any, the calendar does.
     sample = ends if ends.size else np.zeros(1, cells.dtype)
     modern = {"units": "days since 2000-01-01"} | {k: attrs[k] for k in ["calendar"] if k in attrs}
     dates.dtype = dates.decoded(sample, attrs if ends.size else modern).dtype
-    plain = dates.decoded(sample, attrs, decode_times=False, decode_timedelta=False)
-    encoding = variable.encoding | plain.encoding
-    encoding |= {key: plain.attrs.pop(key) for key in ("units", "calendar") if key in plain.attrs}
-    return xr.Variable(variable.dims, indexing.LazilyIndexedArray(dates), plain.attrs, encoding)
+    return _dated(variable, dates.plain(sample), indexing.LazilyIndexedArray(dates))

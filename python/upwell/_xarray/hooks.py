@@ -7,8 +7,11 @@ import uuid
 from collections.abc import Callable
 from typing import Any
 
+import xarray as xr
+
 from upwell import _persisting
 from upwell._xarray.guards import only_for_speed
+from upwell._xarray.loading import read_together
 
 
 @only_for_speed
@@ -70,3 +73,20 @@ def watch_chunking() -> None:
     manager = _chunk_manager()
     owner: Any = manager or importlib.import_module("dask.array")
     owner.from_array = _named_apart(owner.from_array, 1 if manager else 0)
+
+
+def _reading_together(usual: Callable[..., Any]) -> Any:
+    @functools.wraps(usual)
+    def load(data: xr.Dataset | xr.DataTree, **options: Any) -> Any:
+        groups = data.subtree if isinstance(data, xr.DataTree) else [data]
+        with read_together({id(v): v for g in groups for v in g.variables.values()}.values()):
+            return usual(data, **options)
+
+    return load
+
+
+@functools.cache
+def watch_loading() -> None:
+    """xarray asks for a variable only once it has the one before."""
+    for kind in (xr.Dataset, xr.DataTree):
+        kind.load = _reading_together(kind.load)  # type: ignore[method-assign]

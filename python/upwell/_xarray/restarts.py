@@ -1,7 +1,7 @@
 """Keeps a dataset that is open from getting the cells of a step that has since got another time, or
 that it shows as published and that no longer is."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -37,9 +37,9 @@ def _withdrawn(info: _native.ArrayInfo) -> list[tuple[int, int]]:
 class _Labels:
     """One array that labels steps, as it was when the dataset was opened."""
 
-    def __init__(self, array: Array, info: _native.ArrayInfo) -> None:
+    def __init__(self, array: Array, info: _native.ArrayInfo, read: NDArray[Any] | None) -> None:
         self.array, self._length = array, info.spec.shape[0]
-        self._opened = self._read(info)
+        self._opened = self._read(info) if read is None else read.view(np.uint8)
 
     def _read(self, info: _native.ArrayInfo) -> NDArray[np.uint8]:
         labels = np.zeros((self._length, *info.spec.shape[1:]), self.array.dtype)
@@ -125,7 +125,9 @@ class RestartGuard:
 class RestartGuards:
     """Makes the guards of a tree. Give it each group after those above it."""
 
-    def __init__(self) -> None:
+    def __init__(self, read: Mapping[int, NDArray[Any]]) -> None:
+        """`read` has the cells of some coordinates, by their ids."""
+        self._read = read
         self._labels: dict[tuple[str, str], list[_Labels]] = {}  # By group and dimension.
         self._leaders: dict[tuple[str, str], tuple[Array, _native.ArrayInfo] | None] = {}
 
@@ -164,12 +166,12 @@ class RestartGuards:
         """Its own, or else those of the nearest group above."""
         along, named = group.along(dim), group.labels(dim)
         ordered = {name for name, info in along.items() if info.spec.order == dim}
-        has_inner_groups = any(path for path, _ in group.walk())
+        has_inner_groups = bool(group.groups)
         is_short = group.sizes()[dim] <= MAX_IDLE_LABELS
         has_times = any(has_time_units(cf_attrs(along[name].spec)) for name in named)
         may_restart = ordered - named or has_inner_groups or has_times or is_short
         own = [
-            _Labels(arrays[name], along[name])
+            _Labels(arrays[name], along[name], self._read.get(along[name].id))
             for name in (named & ordered if may_restart else ())
             if along[name].order_dim == 0 and len(along[name].spec.dims) <= 2
         ]

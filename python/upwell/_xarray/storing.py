@@ -3,6 +3,7 @@
 import gc
 import hashlib
 import itertools
+import math
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
@@ -23,6 +24,7 @@ from upwell._staging import Staging
 from upwell._xarray.parts import Write
 
 WRITE_THREADS = 8
+CHUNK_COST_BYTES = 16 << 10  # So blocks that share a commit have at most 512 chunks.
 # Code that reads only what it is given, and the parts of it that open things by name.
 PLAIN_CODE = (
     "builtins", "_abc", "_functools", "_operator", "_thread", "cftime", "collections", "cytoolz",
@@ -87,13 +89,18 @@ class Window:
         block = grown(array.chunks, shape, array.dtype.itemsize, goal_bytes)
         return (_inside(key, part) for part in boxes(shape, block))
 
+    def cost_bytes(self, key: Box) -> int:
+        spans = zip(self.place(key), self._array.chunks, strict=True)
+        chunks = math.prod((span.stop - 1) // n - span.start // n + 1 for span, n in spans)
+        return math.prod(shape_of_box(key)) * self._array.dtype.itemsize + chunks * CHUNK_COST_BYTES
+
     def __setitem__(self, key: Box, cells: Any) -> None:
         cells, box = np.asarray(cells), self.place(key)
         # Dask's chunks may be larger than a node's memory.
         for part in self.parts(_whole(cells), 4 * BLOCK_BYTES):
-            commit(self._array._session, partial(self._write, _inside(box, part), cells[part]))
+            commit(self._array._session, partial(self.write, _inside(box, part), cells[part]))
 
-    def _write(self, box: Box, cells: Any, draft: Draft) -> None:
+    def write(self, box: Box, cells: Any, draft: Draft) -> None:
         for guard in self._guards:
             guard.guard(draft)
         draft.write(draft.info(self._array._native), box, cells)
@@ -109,14 +116,40 @@ def in_threads(work: Callable[..., object], tasks: Iterable[tuple[Any, ...]]) ->
             pass
 
 
+Block = tuple[Window, Box, Any]
+
+
+def _batches(blocks: Iterable[Block]) -> Iterator[tuple[Block, ...]]:
+    """Small blocks share a commit."""
+    batch, cost = list[Block](), 0
+    for window, part, cells in blocks:
+        own = window.cost_bytes(part)
+        if batch and cost + own > BLOCK_BYTES:
+            yield tuple(batch)
+            batch, cost = [], 0
+        batch.append((window, part, cells))
+        cost += own
+    if batch:
+        yield tuple(batch)
+
+
 def write_from_memory(writes: list[Write], guards: Sequence[Guard] = ()) -> None:
-    windows = ((Window(array, box, guards), cells) for array, box, cells in writes)
-    tasks = (
+    def write(*batch: Block) -> None:
+        def build(draft: Draft) -> None:
+            for guard in guards:
+                guard.guard(draft)
+            for window, part, cells in batch:
+                window.write(window.place(part), np.asarray(cells), draft)
+
+        commit(writes[0][0]._session, build)
+
+    windows = ((Window(array, box, ()), cells) for array, box, cells in writes)
+    blocks = (
         (window, part, cells[(*part, ...)])
         for window, cells in windows
         for part in window.parts(_whole(cells))
     )
-    in_threads(Window.__setitem__, tasks)
+    in_threads(write, _batches(blocks))
 
 
 def write_hidden(staging: Staging, writes: list[Write]) -> None:

@@ -74,7 +74,7 @@ def append(update: Update, repeat_labels: bool) -> range:
         runs = runs_holding(now, dim, plan.appended)
         steps = append_to_all(session, draft, now, runs, cells | promised, repeat_labels)
         declare_steps(draft, now, dim, plan.appended)
-        arrays = open_arrays(session, {name: infos[name].id for name in lazy})
+        arrays = open_arrays(session, {name: infos[name] for name in lazy})
         writes = [(arrays[name], p.box, lazy[name]) for name, p in promised.items() if p.box]
         for ticket in tickets_for(writes):
             draft.edits.add_ticket(ticket)

@@ -106,6 +106,13 @@ Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) 
                         response.life()};
 }
 
+std::shared_ptr<Reader> OpenListed(Client& client, const ListedArray& array) {
+  auto known = array.snapshot ? std::make_shared<KnownArray>(*array.entry, array.as_of)
+                              : client.view().NoteArray(*array.entry, array.as_of);
+  return std::make_shared<Reader>(std::move(known), array.snapshot,
+                                  ReaderId{client.runtime().Random()});
+}
+
 Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
                                                 std::variant<std::string, ArrayId> array,
                                                 std::optional<SnapshotInfo> snapshot) {
@@ -130,10 +137,7 @@ Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
   }
   const auto entry = found.catalog.Find(id);
   if (entry == nullptr) co_return NoSuchArray(id);
-  auto known = snapshot ? std::make_shared<KnownArray>(*entry, found.as_of)
-                        : client.view().NoteArray(*entry, found.as_of);
-  co_return std::make_shared<Reader>(std::move(known), std::move(snapshot),
-                                     ReaderId{client.runtime().Random()});
+  co_return OpenListed(client, {entry, found.as_of, std::move(snapshot)});
 }
 
 Task<Result<std::shared_ptr<KnownArray>>> RefreshArray(Client& client, ArrayId array) {
@@ -157,6 +161,7 @@ Task<Result<Listing>> List(Client& client, std::string name, std::optional<Snaps
   listing.life = found.life;
   for (const auto& [array_name, id] : found.catalog.names) {
     ArrayInfo& info = listing.arrays.emplace_back(InfoOf(*found.catalog.Find(id)));
+    info.listed = std::make_shared<ListedArray>(found.catalog.Find(id), found.as_of, snapshot);
     if (found.writes.contains(id)) info.writes = found.writes.at(id);
   }
   for (const auto& [group, attributes] : found.catalog.groups) {

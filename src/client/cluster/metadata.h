@@ -30,6 +30,14 @@ struct Description {
 };
 Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request);
 
+// All that it takes to open an array.
+struct ListedArray {
+  std::shared_ptr<const ArrayEntry> entry;
+  Version as_of{};
+  std::optional<SnapshotInfo> snapshot;
+};
+std::shared_ptr<Reader> OpenListed(Client& client, const ListedArray& array);
+
 Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
                                                 std::variant<std::string, ArrayId> array,
                                                 std::optional<SnapshotInfo> snapshot = {});
