@@ -89,7 +89,7 @@ At first every request looked up its array with a barrier. On a busy machine tha
 for the read. Remembering the array would have served a renamed one's cells. A node's lease covers every
 acknowledged edit, so `f801cde` listed under the lease, and small steps were 2 to 3 times as fast. The independent check
 showed that this is wrong: a client can see a step before its append is acknowledged, and a lagging node then padded the
-chunk with fill. A rename had the same gap. Every request pays its barrier again.
+chunk with fill. A rename had the same gap. Every request pays its barrier again, but [mostly only one](interfaces.md).
 
 Reading 64 steps of eight 32 KB chunks fell from 577–648 ms to 262–301 ms in TensorStore, and from 652–736 ms
 to 227–291 ms in netCDF4. Spreading a client's connections over the workers gained nothing clear (234–270 ms, but
