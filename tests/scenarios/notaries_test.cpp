@@ -27,7 +27,14 @@ struct Court : Stage {
       : Stage(options, token, "reader", seed) {
     world.RunFor(2 * options.failure_timeout);  // Nodes shun peers that failed them at the start.
     while (std::ranges::count(others = scenario.Notaries(), committer) == 0) {
-      committer->stop.Set(true);
+      for (const Machine& machine : scenario.cluster.machines) {
+        if (std::ranges::count(others, &machine) == 0)
+          world.network().Cut(machine.host, SimLogStore::kHost);
+      }
+      scenario.cluster.Kill(*committer, 100ms);
+      scenario.AwaitRecord(&pb::Record::has_lead);
+      world.network().HealAll();
+      world.RunFor(5s);
       scenario.AwaitWhole();
       committer = &scenario.Committer();
     }
@@ -182,7 +189,7 @@ TEST_F(Notaries, OneThatIsSlowHoldsUpNeitherReadsNorOverwrites) {
   world.network().host_links[others[0]->host].latency = 50ms;
   for (int i = 0; i < 10; ++i) {
     EXPECT_LT(LongestRead(box, 50ms), 10ms);
-    EXPECT_LT(Write(box), 20ms);
+    EXPECT_LT(Write(box), 50ms);  // Half of a round trip to it.
   }
   world.network().host_links.clear();
   EXPECT_EQ(Finish(), "");

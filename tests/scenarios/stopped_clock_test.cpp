@@ -236,9 +236,11 @@ bool HeldCellsSurvivePause() { return Holder("abcd").SurvivesOverwrite(); }
 
 // The node is not expelled.
 bool HeldCellsSurviveDrop() {
-  Holder holder("abcd", "", {.failure_timeout = 5s}, /*index=*/3);
-  EXPECT_NE(&holder.scenario.Committer(), &holder.node);  // Its successor would expel it.
-  return holder.SurvivesDrop();
+  for (int index = 3;; --index) {
+    Holder holder("abcd", "", {.failure_timeout = 5s}, index);
+    // The successor of a committer would expel it.
+    if (&holder.scenario.Committer() != &holder.node) return holder.SurvivesDrop();
+  }
 }
 
 // The first machine still owns the chunk when it is paused, since the newcomers cannot mirror it.

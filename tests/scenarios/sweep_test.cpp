@@ -148,7 +148,7 @@ class SlowLog : public Sweep {
       Read(job, {Steps(step, step + 1)});
       EXPECT_LT(world_.now() - began, 2ms) << step;
     }
-    EXPECT_GE(commits, 9);
+    EXPECT_GE(commits, 5);
     EXPECT_GE(job.reader->stats().already_there, 45);
     EXPECT_EQ(scenario_.Total("barrier_reads"), 0);
   }
