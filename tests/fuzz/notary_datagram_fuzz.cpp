@@ -27,6 +27,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Question question{panel, ArrayId{1}, {0, 1}};
   NoSocket socket;
   Inquiry inquiry(question, socket, /*nonce=*/0, {});
+  inquiry.Send({});
 
   Version highest{};
   for (NotaryDatagram next; size >= sizeof next; data += sizeof next, size -= sizeof next) {

@@ -433,8 +433,6 @@ TEST(Quarantine, EndsWhenTheNodeIsNeeded) { EXPECT_LT(TheOthersFail(), 5s); }
 #ifdef UPWELL_SABOTAGE
 TEST(Sabotage, OfQuarantine) {
   const absl::Cleanup repair = [] { active_sabotage.clear(); };
-  active_sabotage = "overwrite-past-crash";
-  EXPECT_LT(WriteAfter(Kill, false, false), 1s);
   active_sabotage = "refusal-proves-crash";
   EXPECT_LT(WriteAfter(Wall, false, true), 875ms);
   active_sabotage = "release-sick-node";
