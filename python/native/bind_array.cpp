@@ -29,9 +29,7 @@ bool ShapeHeld(const Status& status) {
 nb::object ReadPlain(const Array& array, nb::handle key, nb::handle dtype, bool sees_restarts) {
   const std::optional<PlainIndex> index = Resolve(array, key);
   if (!index) return nb::none();
-  ReadOptions options{.shape_version = index->shape_version, .any_steps = index->any_steps};
-  if (sees_restarts && options.shape_version == 0)
-    options = {.shape_version = array.info()->shape_version, .any_steps = true};
+  ReadOptions options = index->Options(*array.info(), sees_restarts);
   const auto adopt = [&](std::shared_ptr<std::byte> cells) {
     return AsIndexingResult(AdoptCells(dtype, index->result_shape(), std::move(cells)));
   };

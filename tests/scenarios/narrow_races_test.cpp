@@ -20,7 +20,7 @@ std::string CommitArrivesAfterAHandoff() {
   scenario.Hold([](const Message& m) { return m.Calls<CommitMethod>(); });
   const Future<Status> write = scenario.Write(writer, scenario.whole_step);
   scenario.AwaitHeld();
-  // Or it would ask again through a node, and hear only once the members' leases have run out.
+  // Or it would ask again through a node.
   writer.process.Pause();
   for (Machine* keeper : scenario.Keepers()) scenario.world.Run(scenario.testbed.Drain(*keeper));
   scenario.AwaitWhole();
@@ -219,7 +219,9 @@ std::string With(const char* bug, std::string (*story)()) {
 }
 
 TEST(Sabotage, CommitWithoutAllAcks) {
-  EXPECT_TRUE(With("commit-without-all-acks", CommitArrivesAfterAHandoff).starts_with("stale"));
+  EXPECT_NE(
+      With("commit-without-all-acks", CommitArrivesAfterAHandoff).find("both copies of a write"),
+      std::string::npos);
 }
 
 TEST(Sabotage, CacheForgottenState) {

@@ -49,7 +49,7 @@ Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(Client& client, con
   const bool unchecked =
       shape_version != Version{} &&
       std::ranges::all_of(boxes, [](const Box& box) { return box.cell_count() == 0; });
-  // Until a drop is acknowledged, a node that lags may still serve what another has refused.
+  // Until a drop is acknowledged, a node of 0.4.0 may still serve what another has refused.
   const std::uint64_t doubt = reader.array()->open_doubt();
   if ((!verdict.ok() || unchecked || doubt != 0) && !reader.snapshot()) {
     UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));

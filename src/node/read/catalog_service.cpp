@@ -88,8 +88,6 @@ Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
 
 Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& request,
                                                   const Call& call) {
-  // A lease is not enough. The client may have learned of an edit that is not yet acknowledged:
-  // from a wait for a step, or from being told that a name exists.
   UPWELL_CO_TRY(co_await barriers_.Pass());
   UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
   ListingJob job{.catalog = log_.state().catalog,

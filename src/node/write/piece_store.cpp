@@ -564,7 +564,6 @@ PieceStore::HeldMap::iterator PieceStore::AddIntent(const PieceKey& key, Journal
                                                     Version staged_at) {
   const auto [piece, added] = held_.try_emplace(key, Held{slot, staged_at});
   if (added) {
-    ++intents_[key.chunk];
     ++intents_of_write_[key.write];
     intent_bytes_ += slot.size_bytes;
   } else if (piece->second.damaged && piece->second.slot.size_bytes == slot.size_bytes) {
@@ -579,8 +578,6 @@ PieceStore::HeldMap::iterator PieceStore::AddIntent(const PieceKey& key, Journal
 
 void PieceStore::EndIntent(HeldMap::const_iterator piece) {
   intent_bytes_ -= piece->second.slot.size_bytes;
-  const auto count = intents_.find(piece->first.chunk);
-  if (--count->second == 0) intents_.erase(count);
   const auto of_write = intents_of_write_.find(piece->first.write);
   if (--of_write->second == 0) intents_of_write_.erase(of_write);
 }

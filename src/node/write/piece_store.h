@@ -62,8 +62,7 @@ class PieceStore {
   std::int64_t SizeOf(const PieceKey& key) const;
   std::optional<PieceKey> KeyAfter(const PieceKey& key) const;
 
-  bool HasIntents() const { return !intents_.empty(); }
-  bool HasIntentOn(const ChunkKey& chunk) const { return intents_.contains(chunk); }
+  bool HasIntents() const { return !intents_of_write_.empty(); }
 
   bool HasIntentsOf(WriteId id) const { return intents_of_write_.contains(id); }
 
@@ -151,7 +150,6 @@ class PieceStore {
   Journal journal_;
   DiskShare share_;
   HeldMap held_;
-  absl::flat_hash_map<ChunkKey, int> intents_;
   absl::flat_hash_map<WriteId, int> intents_of_write_;  // Most commits have none here.
   absl::btree_map<PieceKey, Need> missing_;
   std::map<ShardId, std::int64_t> committed_in_shard_;

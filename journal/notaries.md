@@ -1,0 +1,61 @@
+# Notaries: a read that trusts no clock
+
+## The problem
+
+Release 0.4.0 turned leases off, because [a pause that stops a clock](bug-paused-clock-stale-read.md) could make them give old cells.
+Every read then went through a node, a relay and the committer to a synced write in etcd. The main job stalled 2.9% of its time, where
+0.3.0 had stalled 0.094% and the peer 1.3%.
+
+## The options
+
+The first figures are from a prototype on 10 cores, which came with the design. It called notaries witnesses, a word that the code already
+used for three other things.
+
+| Option | Stall | Verdict |
+| --- | --- | --- |
+| A barrier for each read | 3.4 to 7.5% | What 0.4.0 does. |
+| The same, if etcd never synced | 0.70% | The floor of any cheaper barrier: three hops through busy threads. |
+| Ask the nodes, which check nothing | 0.32% | Unsafe, and the floor of asking both members of a shard. |
+| Leases | 0.086 to 0.66% | Wrong after some pauses, even with [a second clock](second-clock.md) and [recalls](sessions.md). |
+| Only nodes ask the notaries | 0.23% | Kept, for reads that were not foreseen and for old clients. |
+| Only readers ask them, about cells that came early | 0.079% | Kept. |
+| Both, with one mark for each array, and an overwrite every 5 s | 0.32% | One slow sync held every reader. |
+| Both, with marks for ranges of steps | 0.048 to 0.12% | Built. |
+
+[The protocol](../docs/protocol.md#notaries) has the rules. The last commit with leases is afef63f0.
+
+## Where the build differs from the design
+
+- **Notes go by RPC alone.** A note by UDP saves perhaps a tenth of a millisecond on a commit of two, and would need a second key and a
+  second path. By RPC, one message also carries thousands of arrays. With UDP blocked, changes are not even slower.
+- **Quorums are not both majorities.** With two machines, a panel of three has two seats on one, and a majority of two needs both. Either way one
+  failure would stop overwrites. So a note needs half, rounded up, and a read more than half. A cluster of three that loses a node shrinks its
+  panel to two, and can then lose another. Only failures at the same moment take the panel.
+- **What a batch disturbs is found by comparing catalogs.** The prototype listed harmless edits and took the rest for all arrays, so every publish under a
+  window held every reader. Now the batch is tried on a copy, and `PersistentMap::ForEachNotIn` finds the entries that changed, skipping the subtrees that the copies
+  share. The committer thus applies each edit twice. That cost was not measured for large edits.
+- **A successor proves a death in its answer, and not in the log.** The first idea was a rule of the log: a registration that shares a lock with a seat
+  ends that seat. But an earlier process's registration can land late, and would then end a living notary. A note names a notary that ran before it was sent, so
+  whoever answers it while holding the lock is surely the later one.
+- **The port is a lock too.** With the directory alone, wiping two nodes' disks and starting them again in place would have needed an operator, which 0.4.0 did not.
+  The directory is known by a random name, since the inode's stamp changes with every `chown`, and some container platforms do that at each start.
+- **A notary falls silent 5 s after its node's last barrier.** The design lets a recovered cluster begin with no panel. But the old nodes may only be cut off, with
+  their readers, and would confirm old cells for ever with no pause at all. The clock only withholds answers. A majority that is paused with stopped clocks throughout
+  a recovery can still confirm old cells for 5 s after it wakes, which is why the manual says to stop all nodes first.
+- **A snapshot's release is not noted.** Dask takes and releases snapshots all the time, and their cells never change.
+- **An array's length is never covered.** Leases covered that of an array which had never grown. That would make its first new step wait for the panel.
+
+## What went wrong
+
+- The first round-trip estimate ran from a question's first datagram. After a few losses it was near a second, and a read then waited eight times that for a
+  silent panel. The simulator found a read of 3 s in 1 of 4,200 seeds. Each try now has its own nonce, and the wait is capped.
+- Hints were let through with no check of revocations, since they give no data. The simulator's revoker uses exactly those, and failed 72 of 400 seeds.
+  They now ask the notaries.
+- An overwrite that waited for a lost panel past its write window was told to split itself. It now gets the committer's reason.
+- A tester, a model, found that `upwell drain --dead 1 2`, which `status` advises, was refused by the parser, and that a port could count as a lock before the old notary had left it.
+
+## Not built
+
+- Marks know steps, and not chunks. In an ensemble whose members lag, the last write to a step sends every product's next read to the nodes.
+- A notary has one thread. The design measured 432,000 answers a second for a bare one.
+- A read that was not foreseen takes two round trips in a row, to the node and from there to the panel. The client could ask both at once.
