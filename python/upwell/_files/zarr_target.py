@@ -27,6 +27,9 @@ from upwell._spec import dims_of
 
 _SCALING = {"scale_factor", "add_offset"}
 
+# On fields of numbers, it is quicker than zarr's default, and smaller.
+_SHUFFLING: Any = zarr.codecs.BloscCodec(cname="zstd", clevel=1, shuffle="shuffle")
+
 
 def _missing_value(value: Any, dtype: np.dtype[Any]) -> Any:
     """A _FillValue, as xarray expects it."""
@@ -112,7 +115,8 @@ def _create(store: Path, groups: Mapping[str, Any], arrays: Mapping[str, Any]) -
     for path, attrs in groups.items():
         zarr.create_group(store, path=path, attributes=attrs, zarr_format=3)
     for path, settings in arrays.items():
-        zarr.create_array(store, name=path or None, zarr_format=3, **settings)
+        codec = _SHUFFLING if np.dtype(settings["dtype"]).kind in "iufc" else "auto"
+        zarr.create_array(store, name=path or None, zarr_format=3, compressors=codec, **settings)
     # A web server lists no folders, and a reader may be given the address of any group.
     with warnings.catch_warnings(action="ignore", category=ZarrUserWarning):
         for path in groups:
