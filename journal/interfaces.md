@@ -36,3 +36,47 @@ For OPeNDAP, the netCDF library's own decoding takes 5.9 ms of processor time fo
 
 **Opening an archive.** We guessed that the first read waited for heartbeats, and made them quick for the first 250 ms. That alone gained nothing. A trace of the log showed that the
 two nodes raced to register, and that the loser paused for 100 ms. The second now starts once the first leads. What is left is the start of a process and of two nodes.
+
+**Exporting to Zarr.** For 26 MB of sea temperatures, zarr's default took 0.22 s of processor time and stored 13.6 MB. Blosc with zstd at level 1 and shuffle took 0.15 s and stored 9.3 MB.
+So numbers are exported with Blosc.
+
+## What each gained
+
+These are single runs on four cores of a machine that others kept busy, with TLS and with the nodes' directories in memory. They were not taken in turn, and a repeat could differ by a factor of two.
+So only large changes mean anything. Every answer was checked. Reads still passed a barrier. A star marks medians of three runs of 0.4.0 and its peers, which were taken earlier and on a disk. Times are in ms.
+
+| Change | Case | Before | After | Best peer |
+| --- | --- | --- | --- | --- |
+| Opening | `open-5` | 39, 114 | 16 | 8.5, 11 |
+| | `open-500` | 358, 517 | 137 | 215, 261 |
+| | `open-tree-1000` | 19,501 | 4,847 | 4,623 |
+| | `open-5`, `open-500` and `open-tree-1000` from cold | 129; 663; 37,680* | 37; 125; 7,532 | 112; 521; 31,950* |
+| Loading | `step-of-500` | 963, 1,267 | 112 | 169, 217 |
+| Writing | `write-5` | 50* | 37 | 11* |
+| | `write-tree-200` | 7,315* | 419 | 822* |
+| Serving | `http-zarr-1` | 3,192 | 1,445, 1,514, 3,090 | 675 to 794 |
+| | `http-zarr-16` | 773 | 524, 603, 692 | 191 to 269 |
+| | `dap-point` | 7.0 | 3.9, 4.0, 5.9 | 2.1 to 2.6 |
+| | `dap-1`, which did not gain | 4,596 | 4,380, 5,150, 5,441 | 722 to 1,205 |
+| Opening an archive | `archive-first-map` | 305 | 54 | 18 |
+| | `archive-series` | 549 | 282 | 101 |
+| | The same two from cold | 413*; 1,609* | 179; 864 | 170*; 815* |
+
+On a disk, a tree of 200 groups took 1,485 ms with shared commits alone, of which 480 were the comparisons of labels. With those made together and the times remembered, it took 549 ms.
+An append after 400,000 steps took 37 ms of the client's processor time, and now takes 3.9.
+
+0.4.0 was seen to fetch 1.8 times the stored bytes for a large read of an archive. Now it fetches 135 MB for an array that has 135 MB, also from a slow archive. No change here was aimed at that, and its cause is not known.
+
+## What is still behind
+
+The target for a warm case is 1.5 times the best peer, plus two round trips and any barrier or commit that it needs. These miss it, in the same run.
+
+| Case | Upwell | Best peer | Cause |
+| --- | --- | --- | --- |
+| `series-layout` | 3.9 | 0.09* | It asks the log for the layout's cover before each read. The peer has the chunk in its process. |
+| `observations-10000` | 117 | 4.8* | Not profiled below Python, which takes a tenth. |
+| `append`, of 50 variables | 34 | 4.0* | Most is the commit. The peer neither compresses, syncs nor replicates. |
+| `loader`, and from cold | 2,253; 3,234 | 711*; 1,956* | The cells exceed the nodes' memory, so they are decoded, encrypted and copied, all on the same four cores. |
+| `dask-mean`, and from cold | 1,928; 2,238 | 520*; 1,401* | The nodes take as much processor time as dask does. |
+
+So do `write-1GB`, the imports and exports of Zarr, backups and restores, and in the first table serving and the warm reads of an archive.
