@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 import zarr
 from numpy.typing import NDArray
+from zarr.codecs import BloscCodec
 from zarr.errors import UnstableSpecificationWarning, ZarrUserWarning
 
 from upwell import _attributes
@@ -28,7 +29,7 @@ from upwell._spec import dims_of
 _SCALING = {"scale_factor", "add_offset"}
 
 # On fields of numbers, it is quicker than zarr's default, and smaller.
-_SHUFFLING: Any = zarr.codecs.BloscCodec(cname="zstd", clevel=1, shuffle="shuffle")
+_SHUFFLING = BloscCodec(cname="zstd", clevel=1, shuffle="shuffle")
 
 
 def _missing_value(value: Any, dtype: np.dtype[Any]) -> Any:
@@ -115,7 +116,7 @@ def _create(store: Path, groups: Mapping[str, Any], arrays: Mapping[str, Any]) -
     for path, attrs in groups.items():
         zarr.create_group(store, path=path, attributes=attrs, zarr_format=3)
     for path, settings in arrays.items():
-        codec = _SHUFFLING if np.dtype(settings["dtype"]).kind in "iufc" else "auto"
+        codec: Any = _SHUFFLING if np.dtype(settings["dtype"]).kind in "iufc" else "auto"
         zarr.create_array(store, name=path or None, zarr_format=3, compressors=codec, **settings)
     # A web server lists no folders, and a reader may be given the address of any group.
     with warnings.catch_warnings(action="ignore", category=ZarrUserWarning):
