@@ -24,7 +24,7 @@ struct ArraySpec {
   std::string order = {};                   // The dimension along which readers mostly sweep.
   std::vector<std::string> partition = {};  // The dimensions that choose a chunk's shard.
   std::string fill_value = {};              // The bytes of one cell.
-  std::string codec = {};                   // On disk and in the archive: zstd, lz4 or none.
+  std::string codec = {};                   // How cells are stored: packed, zstd, lz4 or none.
   bool scalar = false;                      // Stored with shape {1}, shown with no dimensions.
   Attributes attributes = {};
   // Only for creation: its cells will come from other files. See upwell/source.h.

@@ -40,6 +40,7 @@ requirements:
     - libboost-headers
     - libdeflate
     - fmt
+    - libhwy
     - jemalloc
     - libnghttp2
     - libprotobuf

@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "grid/copy.h"
+#include "grid/land.h"
 #include "grid/points.h"
 #include "grid/rows.h"
 
@@ -25,9 +26,11 @@ constexpr std::int64_t kWordBits = 64;
 constexpr std::size_t kLineBytes = 64;
 constexpr std::size_t kStretchesAhead = 8;
 constexpr std::size_t kMostFetchedBytes = 1024;  // From there on, the processor sees the pattern.
-constexpr std::int64_t kSamples = 256;
+constexpr std::int64_t kIndexHeadBytes = 64;     // At most, beside a count for each word.
 // A mask must save this part of the bytes, since its cells take longer to copy.
 constexpr std::int64_t kLeastSavingDivisor = 16;
+// Packing must save this part of the ocean too, or the masked form is kept in its place.
+constexpr std::int64_t kLeastPackingDivisor = 8;
 // Each run of land or of ocean costs a copy about as much as this many bytes do.
 constexpr std::int64_t kLeastMeanRunBytes = 64;
 
@@ -46,19 +49,6 @@ bool Saves(std::int64_t bytes, std::int64_t plain_bytes) {
   return bytes < plain_bytes - plain_bytes / kLeastSavingDivisor;
 }
 
-bool CanMask(std::int64_t cell_bytes) {
-  return cell_bytes <= kWordBytes && std::has_single_bit(static_cast<Word>(cell_bytes));
-}
-
-// Calls `visit` with an integer of a cell's size. Requires `CanMask`.
-template <typename Visit>
-auto WithCell(std::int64_t cell_bytes, Visit visit) {
-  if (cell_bytes == 1) return visit(std::uint8_t{});
-  if (cell_bytes == 2) return visit(std::uint16_t{});
-  if (cell_bytes == 4) return visit(std::uint32_t{});
-  return visit(std::uint64_t{});
-}
-
 // An allocator may round a size up by a quarter, which is about what land saves, and take pages
 // that are still resident for that.
 Bytes AllocateTightly(std::size_t size) {
@@ -69,31 +59,6 @@ Bytes AllocateTightly(std::size_t size) {
   if (std::align(page, page, spare, spare_bytes) != nullptr)
     madvise(spare, spare_bytes / page * page, MADV_DONTNEED);
   return bytes;
-}
-
-// The commonest value among sampled cells that equal the next, if enough of them have it.
-std::optional<Word> GuessLand(const Bytes& plain, std::int64_t cell_bytes) {
-  const std::int64_t pairs = std::ssize(plain) / cell_bytes - 1;
-  if (!CanMask(cell_bytes) || pairs < 1) return std::nullopt;
-  std::array<Word, kSamples> repeated{};
-  auto end = repeated.begin();
-  for (std::uint32_t i = 0; i < kSamples; ++i) {
-    // Steps of the golden ratio fall in step with no length of row.
-    const std::uint32_t fraction = i * 0x9e3779b9U;
-    const std::byte* cell = plain.data() + (fraction * pairs >> 32) * cell_bytes;
-    const Word value = LoadWord(cell, cell_bytes);
-    if (value == LoadWord(cell + cell_bytes, cell_bytes)) *end++ = value;
-  }
-  std::sort(repeated.begin(), end);
-  std::optional<Word> land;
-  std::int64_t most = kSamples / kLeastSavingDivisor;
-  for (auto first = repeated.begin(), last = first; first != end; first = last) {
-    last = std::upper_bound(first, end, *first);
-    if (last - first <= most) continue;
-    most = last - first;
-    land = *first;
-  }
-  return land;
 }
 
 // A bit for each of up to 64 cells that is not land. Compilers vectorize the comparisons, and a
@@ -125,6 +90,41 @@ std::vector<Word> MaskOf(const Bytes& plain, std::int64_t cell_bytes, Word land)
     }
   });
   return mask;
+}
+
+// Empty if no cell is land.
+std::span<const std::byte> MaskOf(const PackedCells& packed) {
+  const auto mask = std::as_bytes(packed.masks());
+  return mask.empty() ? mask : mask.first(WordsFor(packed.cell_count()) * kWordBytes);
+}
+
+std::vector<std::uint32_t> CountKept(std::span<const std::byte> mask) {
+  std::vector<std::uint32_t> before(mask.size() / kWordBytes + 1);
+  for (std::size_t i = 1, kept = 0; i < before.size(); ++i)
+    before[i] = kept += std::popcount(LoadWord(&mask[(i - 1) * kWordBytes]));
+  return before;
+}
+
+// The masked form with room for its ocean. Empty if it would save little, or be slow to read.
+Bytes BeginMasked(Word land, std::span<const std::byte> mask, std::int64_t cells,
+                  std::int64_t cell_bytes) {
+  std::int64_t kept = 0;
+  std::int64_t runs = 0;
+  for (Word carry = 0, at = 0; at < mask.size(); at += kWordBytes) {
+    const Word word = LoadWord(&mask[at]);
+    kept += std::popcount(word);
+    runs += std::popcount(word ^ (word << 1 | std::exchange(carry, word >> (kWordBits - 1))));
+  }
+  const std::int64_t bytes = HeadBytes(cells) + kept * cell_bytes;
+  const std::int64_t index_bytes = kIndexHeadBytes + std::ssize(mask) / 2;
+  if (!Saves(bytes + index_bytes, cells * cell_bytes) ||
+      runs * kLeastMeanRunBytes > cells * cell_bytes) {
+    return {};
+  }
+  Bytes masked = AllocateTightly(bytes);
+  std::memcpy(masked.mutable_data(), &land, kWordBytes);
+  std::ranges::copy(mask, masked.mutable_data() + kWordBytes);
+  return masked;
 }
 
 // Calls `visit(first, count, is_ocean)` for the runs of equal bits from `begin` to `end`, in order.
@@ -171,15 +171,23 @@ void ForEachStretch(const Box& part, const std::array<Placement, 2>& placements,
 
 }  // namespace
 
-// Finds cells in the masked form.
+// Finds cells in the masked form or the packed one.
 class ChunkCells::View {
  public:
   explicit View(const ChunkCells& cells)
-      : land_(cells.bytes_.data()),
-        mask_(land_ + kWordBytes),
-        ocean_(land_ + HeadBytes(cells.index_->cell_count)),
-        cell_bytes_(cells.index_->cell_bytes),
-        kept_before_(cells.index_->kept_before.data()) {}
+      : cell_bytes_(cells.index_->cell_bytes), kept_before_(cells.index_->kept_before.data()) {
+    if (cells.is_packed()) {
+      reader_.emplace(cells.packed());
+      land_ = reinterpret_cast<const std::byte*>(&cells.packed().land());
+      mask_ = MaskOf(cells.packed()).data();
+    } else {
+      land_ = cells.bytes_.data();
+      mask_ = land_ + kWordBytes;
+      ocean_ = land_ + HeadBytes(cells.index_->cell_count);
+    }
+  }
+
+  const std::byte* land() const { return land_; }
 
   // Requires 1 to 64 cells.
   Word BitsAt(std::int64_t first, std::int64_t count) const {
@@ -196,11 +204,13 @@ class ChunkCells::View {
            (within == 0 ? 0 : std::popcount(BitsAt(cell - within, within)));
   }
 
-  // Where the first kept cell from this one on lies.
+  // Where the first kept cell from this one on lies. Requires the masked form.
   const std::byte* OceanFrom(std::int64_t cell) const {
     return ocean_ + KeptBefore(cell) * cell_bytes_;
   }
-  const std::byte* At(std::int64_t cell) const {
+  // Lasts until the next call.
+  const std::byte* At(std::int64_t cell) {
+    if (reader_) return reader_->At(cell);
     return BitsAt(cell, 1) != 0 ? OceanFrom(cell) : land_;
   }
 
@@ -251,39 +261,56 @@ class ChunkCells::View {
     });
   }
 
+  template <typename Cell>
+  void CopyRows(const Box& part, const std::array<Placement, 2>& placements, std::byte* to) {
+    if (reader_) {
+      return ForEachStretch(part, placements, [&](auto first, auto target, auto count) {
+        reader_->Copy(first, count, to + target * sizeof(Cell));
+      });
+    }
+    ReadStretches(part, placements, [&](const Stretch& stretch) {
+      Expand<Cell>(stretch.first, stretch.count, stretch.ocean.data(),
+                   to + stretch.target * sizeof(Cell));
+    });
+  }
+
+  // As `ReadStretches`, for either form. Requires a mask.
+  template <typename Visit>
+  void ReadOceans(const Box& part, const std::array<Placement, 2>& placements, Visit visit) {
+    if (!reader_) return ReadStretches(part, placements, visit);
+    ForEachStretch(part, placements, [&](auto first, auto target, auto count) {
+      for (std::int64_t some = 0; count > 0; first += some, target += some, count -= some) {
+        some = std::min(count, kBundleCells - first % kBundleCells);
+        const std::byte* const ocean = reader_->OceanOf(first / kBundleCells);
+        const auto from = [&](std::int64_t cell) {
+          return ocean +
+                 (KeptBefore(cell) - KeptBefore(first - first % kBundleCells)) * cell_bytes_;
+        };
+        visit(Stretch{first, target, some, {from(first), from(first + some)}});
+      }
+    });
+  }
+
  private:
+  std::optional<PackedCells::Reader> reader_;
   const std::byte* land_;
-  const std::byte* mask_;
-  const std::byte* ocean_;
+  const std::byte* mask_;  // Null if packed cells have no land.
+  const std::byte* ocean_ = nullptr;
   std::int64_t cell_bytes_;
   const std::uint32_t* kept_before_;
 };
 
 bool ChunkCells::MayHaveLand(std::int64_t cell_bytes) const {
-  return is_plain() && GuessLand(bytes_, cell_bytes);
+  return is_plain() && GuessLand(bytes_.span(), cell_bytes);
 }
 
 ChunkCells ChunkCells::WithoutLand(std::int64_t cell_bytes) const {
-  const std::optional<Word> land = is_plain() ? GuessLand(bytes_, cell_bytes) : std::nullopt;
+  const auto land = is_plain() ? GuessLand(bytes_.span(), cell_bytes) : std::nullopt;
   if (!land) return *this;
   const std::int64_t cells = std::ssize(bytes_) / cell_bytes;
   const std::vector<Word> mask = MaskOf(bytes_, cell_bytes, *land);
-  std::int64_t kept = 0;
-  std::int64_t runs = 0;
-  for (Word carry = 0; const Word word : mask) {
-    kept += std::popcount(word);
-    runs += std::popcount(word ^ (word << 1 | std::exchange(carry, word >> (kWordBits - 1))));
-  }
-  const std::int64_t bytes = HeadBytes(cells) + kept * cell_bytes;
-  const auto index_bytes =
-      static_cast<std::int64_t>(sizeof(Index) + (mask.size() + 1) * sizeof(std::uint32_t));
-  if (!Saves(bytes + index_bytes, std::ssize(bytes_)) ||
-      runs * kLeastMeanRunBytes > std::ssize(bytes_)) {
-    return *this;
-  }
-  Bytes masked = AllocateTightly(bytes);
-  std::memcpy(masked.mutable_data(), &*land, kWordBytes);
-  std::memcpy(masked.mutable_data() + kWordBytes, mask.data(), mask.size() * kWordBytes);
+  Bytes masked = BeginMasked(*land, std::as_bytes(std::span(mask)), cells, cell_bytes);
+  if (masked.empty()) return *this;
   std::byte* to = masked.mutable_data() + HeadBytes(cells);
   ForEachRun(masked.data() + kWordBytes, 0, cells,
              [&](std::int64_t first, std::int64_t count, bool is_ocean) {
@@ -293,18 +320,37 @@ ChunkCells ChunkCells::WithoutLand(std::int64_t cell_bytes) const {
   return FromMasked(std::move(masked), cells, cell_bytes).value_or(*this);
 }
 
+ChunkCells::ChunkCells(PackedCells packed)
+    : bytes_(packed.bytes()),
+      index_(std::make_shared<Index>(Index{packed.cell_count(), packed.cell_bytes(),
+                                           CountKept(MaskOf(packed)),
+                                           std::make_unique<PackedCells>(std::move(packed))})) {}
+
+ChunkCells ChunkCells::ToKeep(PackedCells packed) {
+  const std::int64_t cells = packed.cell_count();
+  const std::int64_t ocean_bytes = packed.ocean_count() * packed.cell_bytes();
+  const bool is_noise =
+      std::ssize(packed.bytes()) > ocean_bytes - ocean_bytes / kLeastPackingDivisor;
+  if (is_noise && packed.ocean_count() < cells) {
+    Bytes masked = BeginMasked(packed.land(), MaskOf(packed), cells, packed.cell_bytes());
+    if (!masked.empty()) {
+      packed.UnpackOcean(masked.mutable_data() + HeadBytes(cells));
+      return *FromMasked(std::move(masked), cells, packed.cell_bytes());
+    }
+  }
+  packed.MoveTo(AllocateTightly(packed.bytes().size()));
+  return ChunkCells(std::move(packed));
+}
+
 std::optional<ChunkCells> ChunkCells::FromMasked(Bytes masked, std::int64_t cell_count,
                                                  std::int64_t cell_bytes) {
-  if (!CanMask(cell_bytes) || cell_count < 1 || cell_count > UINT32_MAX ||
+  if (!HasIntegerSize(cell_bytes) || cell_count < 1 || cell_count > UINT32_MAX ||
       std::ssize(masked) < HeadBytes(cell_count)) {
     return std::nullopt;
   }
-  std::vector<std::uint32_t> kept_before(WordsFor(cell_count) + 1);
-  Word word = 0;
-  for (std::size_t i = 1; i < kept_before.size(); ++i) {
-    word = LoadWord(masked.data() + i * kWordBytes);
-    kept_before[i] = kept_before[i - 1] + std::popcount(word);
-  }
+  const auto mask = masked.span().first(HeadBytes(cell_count)).subspan(kWordBytes);
+  std::vector<std::uint32_t> kept_before = CountKept(mask);
+  const Word word = LoadWord(mask.last(kWordBytes).data());
   if ((word & ~LowBits((cell_count - 1) % kWordBits + 1)) != 0 ||
       std::ssize(masked) != HeadBytes(cell_count) + kept_before.back() * cell_bytes) {
     return std::nullopt;
@@ -314,15 +360,26 @@ std::optional<ChunkCells> ChunkCells::FromMasked(Bytes masked, std::int64_t cell
   return cells;
 }
 
+std::optional<ChunkCells> ChunkCells::FromPacked(Bytes bytes, const Layout& layout) {
+  auto packed = PackedCells::Parse(std::move(bytes), layout.chunk_bytes());
+  if (!packed || packed->cell_bytes() != layout.cell_bytes()) return std::nullopt;
+  return ChunkCells(*std::move(packed));
+}
+
 std::size_t ChunkCells::size() const {
-  return bytes_.size() +
-         (is_masked() ? sizeof(Index) + index_->kept_before.size() * sizeof(std::uint32_t) : 0);
+  if (index_ == nullptr) return bytes_.size();
+  return bytes_.size() + sizeof(Index) + std::span(index_->kept_before).size_bytes() +
+         (is_packed() ? packed().index_bytes() : 0);
 }
 
 Bytes ChunkCells::Plain() const {
-  if (!is_masked()) return bytes_;
-  const View view(*this);
+  if (index_ == nullptr) return bytes_;
   Bytes plain = Bytes::Allocate(index_->cell_count * index_->cell_bytes);
+  if (is_packed()) {
+    packed().Unpack(plain.mutable_data());
+    return plain;
+  }
+  const View view(*this);
   WithCell(index_->cell_bytes, [&]<typename Cell>(Cell) {
     view.Expand<Cell>(0, index_->cell_count, view.OceanFrom(0), plain.mutable_data());
   });
@@ -340,15 +397,11 @@ void ChunkCells::CopyTo(const Layout& layout, const Box& part, const Box& whole,
   UPWELL_CHECK(
       whole.cell_count() == index_->cell_count && IsPartOf(part, whole) && IsPartOf(part, to_box),
       "{} from {} to {}", ToString(part), ToString(whole), ToString(to_box));
-  const View view(*this);
+  View view(*this);
   const std::array placements{Placement(part, whole), Placement(part, to_box)};
   WithCell(index_->cell_bytes, [&]<typename Cell>(Cell) {
-    if (HasUnbrokenRows(part, placements[0]) && HasUnbrokenRows(part, placements[1])) {
-      return view.ReadStretches(part, placements, [&](const View::Stretch& stretch) {
-        view.Expand<Cell>(stretch.first, stretch.count, stretch.ocean.data(),
-                          to + stretch.target * sizeof(Cell));
-      });
-    }
+    if (HasUnbrokenRows(part, placements[0]) && HasUnbrokenRows(part, placements[1]))
+      return view.CopyRows<Cell>(part, placements, to);
     const int dim = RowDim(part);
     ForEachRow(part, placements, [&, count = part[dim].count()](const auto& starts) {
       for (std::int64_t i = 0; i < count; ++i) {
@@ -365,7 +418,10 @@ void ChunkCells::Gather(const Layout& layout, std::span<const std::int64_t> poin
   if (is_plain()) return GatherCells(points, offsets, bytes_.data(), to, cell_bytes);
   if (empty())
     return FillCells({to, points.size() * offsets.size() * cell_bytes}, layout.fill_value);
-  const View view(*this);
+  // Scattered cells would each unpack a bundle again.
+  if (is_packed() && std::ssize(points) * std::ssize(offsets) * kBundleCells > index_->cell_count)
+    return GatherCells(points, offsets, Plain().data(), to, cell_bytes);
+  View view(*this);
   WithCell(cell_bytes, [&]<typename Cell>(Cell) {
     for (const std::int64_t point : points) {
       for (const std::int64_t offset : offsets)
@@ -377,11 +433,12 @@ void ChunkCells::Gather(const Layout& layout, std::span<const std::int64_t> poin
 std::int64_t ChunkCells::MaskedBytes(const Layout& layout, const Box& part,
                                      const Box& whole) const {
   const std::int64_t cell_bytes = layout.cell_bytes();
-  if (is_plain() || !CanMask(cell_bytes)) return 0;
+  if (is_plain() || !HasIntegerSize(cell_bytes) || (is_packed() && packed().masks().empty()))
+    return 0;
   std::int64_t bytes = HeadBytes(part.cell_count());
   if (is_masked() && part.cell_count() == index_->cell_count) {
     bytes = std::ssize(bytes_);
-  } else if (is_masked()) {
+  } else if (!empty()) {
     const std::array placements{Placement(part, whole), Placement(part, part)};
     if (!HasUnbrokenRows(part, placements[0]) ||
         part[RowDim(part)].count() * cell_bytes < kLeastMeanRunBytes) {
@@ -389,7 +446,7 @@ std::int64_t ChunkCells::MaskedBytes(const Layout& layout, const Box& part,
     }
     const View view(*this);
     ForEachStretch(part, placements, [&](auto first, auto /*target*/, auto count) {
-      bytes += view.OceanFrom(first + count) - view.OceanFrom(first);
+      bytes += (view.KeptBefore(first + count) - view.KeptBefore(first)) * cell_bytes;
     });
   }
   return Saves(bytes, part.cell_count() * cell_bytes) ? bytes : 0;
@@ -399,16 +456,16 @@ void ChunkCells::CutMasked(const Layout& layout, const Box& part, const Box& who
                            std::span<std::byte> out) const {
   std::byte* to = std::fill_n(out.data(), HeadBytes(part.cell_count()), std::byte{});
   std::memcpy(out.data(),
-              empty() ? std::as_bytes(std::span(layout.fill_value)).data() : bytes_.data(),
+              empty() ? std::as_bytes(std::span(layout.fill_value)).data() : View(*this).land(),
               layout.cell_bytes());
   const auto set_bits = [mask = out.data() + kWordBytes](std::int64_t index, Word bits) {
     bits |= LoadWord(mask + index * kWordBytes);
     std::memcpy(mask + index * kWordBytes, &bits, kWordBytes);
   };
   if (!empty()) {
-    const View view(*this);
+    View view(*this);
     const std::array placements{Placement(part, whole), Placement(part, part)};
-    view.ReadStretches(part, placements, [&](const View::Stretch& stretch) {
+    view.ReadOceans(part, placements, [&](const View::Stretch& stretch) {
       auto [first, target, count, ocean] = stretch;
       to = std::copy_n(ocean.data(), ocean.size(), to);
       for (std::int64_t bits = 0; count > 0; first += bits, target += bits, count -= bits) {

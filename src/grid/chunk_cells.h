@@ -1,4 +1,4 @@
-// The cells of a box, such as a chunk, held without their land where that saves room.
+// The cells of a box, such as a chunk, held packed or without their land where that saves room.
 #pragma once
 
 #include <cstdint>
@@ -9,12 +9,13 @@
 
 #include "base/bytes.h"
 #include "grid/layout.h"
+#include "grid/packed_cells.h"
 
 namespace upwell {
 
 // Land is any one value that fills long runs of cells, compared bit for bit. The masked form is
 // that value, a bit for each cell in words of 64, and then the cells whose bits are set. Answers to
-// reads carry the same form.
+// reads carry the same form, or the packed one.
 //
 // Immutable, so copies share their storage and any thread may use them. In every call, `whole` is
 // the box that it holds, and `part` is a part of that which is not empty.
@@ -25,6 +26,11 @@ class ChunkCells {
   // NOLINTNEXTLINE(google-explicit-constructor): plain cells are one of its forms.
   ChunkCells(Bytes plain) : bytes_(std::move(plain)) {}
 
+  explicit ChunkCells(PackedCells packed);
+  // For cells that stay in memory, so it keeps none of those bytes. Noise is masked instead, which
+  // takes as little room and is quicker to cut.
+  static ChunkCells ToKeep(PackedCells packed);
+
   // Looks at a few cells only. If not, `WithoutLand` would change nothing.
   bool MayHaveLand(std::int64_t cell_bytes) const;
   // Stays as it is unless the mask saves room, and is smooth enough to be read quickly.
@@ -32,16 +38,20 @@ class ChunkCells {
   // Checks bytes from elsewhere. Gives nothing unless they are the masked form of so many cells.
   static std::optional<ChunkCells> FromMasked(Bytes masked, std::int64_t cell_count,
                                               std::int64_t cell_bytes);
+  // Likewise for the packed form of a whole chunk.
+  static std::optional<ChunkCells> FromPacked(Bytes bytes, const Layout& layout);
 
   // The memory that it takes.
   std::size_t size() const;
   bool empty() const { return bytes_.empty(); }
-  bool is_masked() const { return index_ != nullptr; }
-  bool is_plain() const { return !empty() && !is_masked(); }
+  bool is_masked() const { return index_ != nullptr && !is_packed(); }
+  bool is_packed() const { return index_ != nullptr && index_->packed; }
+  bool is_plain() const { return !empty() && index_ == nullptr; }
+  const PackedCells& packed() const { return *index_->packed; }
   // In whichever form it has.
   const Bytes& bytes() const { return bytes_; }
 
-  // Every cell, in a new buffer if it is masked. Empty if every cell is fill.
+  // Every cell, in a new buffer unless it is plain. Empty if every cell is fill.
   Bytes Plain() const;
   // As `CopyCells` does.
   void CopyTo(const Layout& layout, const Box& part, const Box& whole, const Box& to_box,
@@ -61,11 +71,12 @@ class ChunkCells {
     std::int64_t cell_count = 0;
     std::int64_t cell_bytes = 0;
     std::vector<std::uint32_t> kept_before;  // Each word of the mask, and the end.
+    std::unique_ptr<const PackedCells> packed;
   };
   class View;
 
   Bytes bytes_;
-  std::shared_ptr<const Index> index_;  // Null unless it is masked.
+  std::shared_ptr<const Index> index_;  // Null unless it is masked or packed.
 };
 
 }  // namespace upwell

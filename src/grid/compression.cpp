@@ -5,24 +5,48 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "grid/packed_cells.h"
 
 namespace upwell {
+namespace {
 
-std::size_t CompressInPlace(std::span<std::byte> cells, const Bytes& scratch) {
-  constexpr std::size_t kLeastBytes = 4 * kKiB;
-  constexpr std::size_t kLeastSavingDivisor = 8;
-  if (cells.size() < kLeastBytes) return cells.size();
-  const int size =
-      blosc_compress_ctx(/*clevel=*/1, BLOSC_NOSHUFFLE, 1, cells.size(), cells.data(),
-                         scratch.mutable_data(), cells.size() - cells.size() / kLeastSavingDivisor,
-                         BLOSC_LZ4_COMPNAME, 0, /*numinternalthreads=*/1);
-  if (size <= 0) return cells.size();
+// `shrink` fills the start of the room that it is given, and says how much. Zero is failure.
+template <typename Shrink>
+std::size_t ShrinkInPlace(std::span<std::byte> cells, const Bytes& scratch, Shrink shrink) {
+  const std::span room(scratch.mutable_data(), WorthwhileBytes(cells.size()));
+  const std::size_t size = room.empty() ? 0 : shrink(room);
+  if (size == 0) return cells.size();
   std::copy_n(scratch.data(), size, cells.data());
   return size;
 }
 
+}  // namespace
+
+std::size_t PackInPlace(std::span<std::byte> cells, std::int64_t cell_bytes, const Bytes& scratch) {
+  return ShrinkInPlace(cells, scratch, [&](std::span<std::byte> room) {
+    return PackedCells::Pack(cells, cell_bytes, room);
+  });
+}
+
+std::size_t CompressInPlace(std::span<std::byte> cells, const Bytes& scratch) {
+  return ShrinkInPlace(cells, scratch, [&](std::span<std::byte> room) {
+    return std::max(0, blosc_compress_ctx(/*clevel=*/1, BLOSC_NOSHUFFLE, 1, cells.size(),
+                                          cells.data(), room.data(), room.size(),
+                                          BLOSC_LZ4_COMPNAME, 0, /*numinternalthreads=*/1));
+  });
+}
+
+bool CanDecompress(const Bytes& stored, std::size_t size_bytes) {
+  return PackedCells::Parse(stored, size_bytes) || !Decompress(stored, size_bytes).empty();
+}
+
 Bytes Decompress(const Bytes& stored, std::size_t size_bytes) {
   if (stored.size() == size_bytes) return stored;
+  if (const auto packed = PackedCells::Parse(stored, size_bytes)) {
+    const Bytes cells = Bytes::Allocate(size_bytes);
+    packed->Unpack(cells.mutable_data());
+    return cells;
+  }
   std::size_t stated = 0;
   if (blosc_cbuffer_validate(stored.data(), stored.size(), &stated) != 0) return {};
   const Bytes cells = Bytes::Allocate(size_bytes);

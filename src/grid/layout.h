@@ -45,6 +45,7 @@ struct Layout {
   Coords chunk_shape{};
   std::string fill_value;  // One cell.
   Codec codec = Codec::kNone;
+  bool packs = false;  // Then `codec` is only for the chunks that it makes clearly smaller.
   // A chunk's shard is (shard_offset + its coordinates . shard_strides) modulo shard_count. The
   // stride is zero along dimensions that are not partition dimensions.
   Coords shard_strides{};

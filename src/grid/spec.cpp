@@ -11,6 +11,7 @@
 #include "grid/attribute_numbers.h"
 #include "grid/defaults.h"
 #include "grid/dtype.h"
+#include "grid/land.h"
 #include "grid/reference.h"
 #include "grid/rounding.h"
 
@@ -105,7 +106,7 @@ Status Complete(ArraySpec& spec) {
     const std::vector<std::string> markers = MarkersOf(spec.attributes, spec.dtype);
     spec.fill_value = markers.empty() || spec.dtype == "bool" ? fill : markers.front();
   }
-  if (spec.codec.empty()) spec.codec = "zstd";
+  if (spec.codec.empty()) spec.codec = "packed";
   if (spec.dims.empty()) spec.dims = DefaultDims(spec);
   UPWELL_TRY(CheckDims(spec));
   if (spec.order.empty()) spec.order = DefaultOrder(spec);
@@ -149,9 +150,9 @@ Result<std::int64_t> CellBytesOf(std::string_view dtype) {
 
 Result<Codec> CodecNamed(std::string_view name) {
   if (name == "none") return Codec::kNone;
-  if (name == "zstd") return Codec::kZstd;
+  if (name == "zstd" || name == "packed") return Codec::kZstd;
   if (name == "lz4") return Codec::kLz4;
-  return Invalid("unknown codec '{:.64}': use zstd, lz4 or none", name);
+  return Invalid("unknown codec '{:.64}': use packed, zstd, lz4 or none", name);
 }
 
 Status CheckLabel(std::string_view what, std::string_view text) {
@@ -215,7 +216,8 @@ Layout LayoutOf(const ArraySpec& spec, ArrayId id) {
                 .rank = static_cast<int>(spec.shape.size()),
                 .order_dim = OrderDimOf(spec),
                 .fill_value = spec.fill_value,
-                .codec = *CodecNamed(spec.codec)};
+                .codec = *CodecNamed(spec.codec),
+                .packs = spec.codec == "packed" && HasIntegerSize(std::ssize(spec.fill_value))};
   if (spec.keep_bits && layout.codec == Codec::kZstd) layout.codec = Codec::kZstdOfDifferences;
   std::ranges::copy(spec.chunks, layout.chunk_shape.begin());
   return layout;

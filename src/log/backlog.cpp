@@ -15,6 +15,7 @@ void EncodeGeometry(const Geometry& array, pb::Backlog::Geometry* out) {
   out->set_order_dim(layout.order_dim);
   out->set_fill_value(layout.fill_value);
   out->set_codec(Raw(layout.codec));
+  out->set_packs(layout.packs);
   out->set_shard_offset(layout.shard_offset);
   out->set_shard_count(layout.shard_count);
   out->set_slices(layout.slices);
@@ -40,6 +41,7 @@ Geometry DecodeGeometry(const pb::Backlog::Geometry& array) {
                                             .chunk_shape = CoordsOf(array.chunk_shape()),
                                             .fill_value = array.fill_value(),
                                             .codec = static_cast<Codec>(array.codec()),
+                                            .packs = array.packs(),
                                             .shard_strides = CoordsOf(array.shard_strides()),
                                             .shard_offset = array.shard_offset(),
                                             .shard_count = array.shard_count(),

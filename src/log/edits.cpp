@@ -275,6 +275,7 @@ class Editor {
     encoded.set_id(id);
     *encoded.mutable_spec() = create.spec();
     if (state_.level < Level::kRelease04) encoded.mutable_spec()->clear_keep_bits();
+    if (state_.level < Level::kRelease05) encoded.mutable_spec()->clear_packed();
     *encoded.mutable_shard_strides() = create.shard_strides();
     encoded.set_shard_count(std::ssize(state_.shards));
     encoded.set_shard_offset(ShardOffsetOf(id));

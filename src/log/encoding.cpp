@@ -160,7 +160,8 @@ void Encode(const ArraySpec& spec, pb::Spec* out) {
   out->set_order(spec.order);
   out->mutable_partition()->Assign(spec.partition.begin(), spec.partition.end());
   out->set_fill_value(spec.fill_value);
-  out->set_codec(spec.codec);
+  out->set_packed(spec.codec == "packed");
+  out->set_codec(out->packed() ? "zstd" : spec.codec);
   out->set_scalar(spec.scalar);
   if (spec.keep_bits) out->set_keep_bits(*spec.keep_bits);
   Encode(spec.attributes, out->mutable_attributes());
@@ -175,13 +176,15 @@ ArraySpec Decode(const pb::Spec& spec) {
           .order = spec.order(),
           .partition = {spec.partition().begin(), spec.partition().end()},
           .fill_value = spec.fill_value(),
-          .codec = spec.codec(),
+          .codec = spec.packed() ? "packed" : spec.codec(),
           .scalar = spec.scalar(),
           .attributes = Decode(spec.attributes()),
           .keep_bits = spec.has_keep_bits() ? std::optional(spec.keep_bits()) : std::nullopt};
 }
 
 Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
+  if (entry.spec().codec() == "packed")
+    return Error(Code::kInvalidArgument, "the codec 'packed' has a field of its own");
   ArraySpec spec = Decode(entry.spec());
   UPWELL_LET(layout, DecodeLayout(spec, entry, entry.shard_count(), entry.slice_steps()));
   const PackedAttributes attributes(std::exchange(spec.attributes, {}));

@@ -73,8 +73,8 @@ Task<Result<TierManager::Loaded>> TierManager::Load(std::shared_ptr<const Layout
   const std::int64_t size = layout->chunk_bytes();
   const auto decode = [&](Bytes block) {
     return runtime_.OffloadInBatch(
-        size, [block = std::move(block), size, seal = ImageSeal(chunk, where.version)] {
-          return DecodeBlock(block, size, seal);
+        size, [block = std::move(block), layout, seal = ImageSeal(chunk, where.version)] {
+          return DecodeImage(*layout, block, seal);
         });
   };
   const MonotonicTime began = Now();
@@ -151,7 +151,7 @@ Task<Bytes> TierManager::EncodeFromMemory(std::shared_ptr<const Layout> layout, 
   const Image* kept = memory_.Find(chunk);
   if (kept == nullptr || kept->version != version) co_return Bytes();
   auto encode = [layout, chunk, version, cells = kept->cells] {
-    const Bytes block = EncodeImage(*layout, chunk, version, cells.Plain());
+    const Bytes block = EncodeImage(*layout, chunk, version, cells);
     return block.empty() ? EncodeTombstone(chunk, version) : block;
   };
   co_return co_await Compute(runtime_, 8 * layout->chunk_bytes(), std::move(encode));

@@ -346,6 +346,7 @@ pb::ReadRequest Round::RequestTo(const Share& share) {
   request.set_detour(share.detour);
   request.set_was_late(client_.view().holders().WasLate(share.node, Now()));
   request.set_takes_masks(buffer_.projection == nullptr);
+  request.set_takes_packed(request.takes_masks());
   request.set_has_sentry(!share.history.unconfirmed && client_.sentries().For(share.node));
   request.mutable_spreads()->Assign(share.spreads.begin(), share.spreads.end());
   const Share::History& history = share.history;
@@ -363,7 +364,8 @@ Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
   if (!response.unchanged()) {
     const auto place = [&] {
       fits = buffer_.Place(share.parcel, reply.cells,
-                           std::span(response.masked_bytes().data(), response.masked_bytes_size()));
+                           std::span(response.masked_bytes().data(), response.masked_bytes_size()),
+                           std::span(response.packed().data(), response.packed_size()));
     };
     // A lone large read is bound by this thread, so others put its cells in place. Several at once
     // use several cores already, and would only pay for the hand-offs.

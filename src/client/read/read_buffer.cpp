@@ -25,7 +25,9 @@ ReadBuffer::ReadBuffer(const Layout& of, std::span<const Box> wanted, Projection
 }
 
 bool ReadBuffer::Place(const PieceList& parcel, const Bytes& cells,
-                       std::span<const std::int64_t> masked_bytes) const {
+                       std::span<const std::int64_t> masked_bytes,
+                       std::span<const bool> packed) const {
+  if (!packed.empty() && packed.size() != masked_bytes.size()) return false;
   if (!masked_bytes.empty() &&
       (projection != nullptr || masked_bytes.size() != parcel.pieces.size()))
     return false;
@@ -38,10 +40,15 @@ bool ReadBuffer::Place(const PieceList& parcel, const Bytes& cells,
     const std::int64_t size = masked != 0 ? masked : piece.bytes;
     if (size < 0 || size > std::ssize(cells) - offset) return false;
     Bytes form = cells.Slice(std::exchange(offset, offset + size), size);
-    auto one = masked == 0
-                   ? std::optional<ChunkCells>(std::move(form))
-                   : ChunkCells::FromMasked(std::move(form), piece.bytes / layout.cell_bytes(),
-                                            layout.cell_bytes());
+    std::optional<ChunkCells> one;
+    if (masked == 0) {
+      one = std::move(form);
+    } else if (!packed.empty() && packed[sent.size()]) {
+      one = ChunkCells::FromPacked(std::move(form), layout);
+    } else {
+      one = ChunkCells::FromMasked(std::move(form), piece.bytes / layout.cell_bytes(),
+                                   layout.cell_bytes());
+    }
     if (!one) return false;
     sent.push_back(*std::move(one));
   }
@@ -54,8 +61,9 @@ bool ReadBuffer::Place(const PieceList& parcel, const Bytes& cells,
   parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> of_box) {
     const Cuts cuts(layout, boxes[index]);
     for (const PieceRef& piece : of_box) {
-      const Box cut = cuts[piece.ordinal].box;
-      (next++)->CopyTo(layout, cut, cut, boxes[index], outs[index]);
+      const Cut cut = cuts[piece.ordinal];
+      const Box held = next->is_packed() ? layout.BoxOf(cut.chunk) : cut.box;
+      (next++)->CopyTo(layout, cut.box, held, boxes[index], outs[index]);
     }
   });
   return true;

@@ -53,9 +53,10 @@ struct ReadBuffer {
              std::vector<PieceRef> all);
 
   // Copies an answer's cells to their places, or gives false if they do not fit the parcel.
-  // `masked_bytes` is as in `ReadResponse`. Different parcels may be placed at once.
+  // The last two are as in `ReadResponse`. Different parcels may be placed at once.
   [[nodiscard]] bool Place(const PieceList& parcel, const Bytes& cells,
-                           std::span<const std::int64_t> masked_bytes) const;
+                           std::span<const std::int64_t> masked_bytes,
+                           std::span<const bool> packed = {}) const;
 
   const Layout& layout;
   std::span<const Box> boxes;

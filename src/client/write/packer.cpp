@@ -20,7 +20,7 @@ constexpr std::int64_t kMaxKeptBytes = 32 * kMiB;
 }  // namespace
 
 // Packs the pieces that have no cells yet.
-void Packer::Fill(std::span<const PieceRef> pieces, std::span<Bytes> packed) const {
+void Packer::Fill(std::span<const PieceRef> pieces, Level level, std::span<Bytes> packed) const {
   std::int64_t bytes = 0;
   std::int64_t largest_bytes = 0;
   for (std::size_t i = 0; i < pieces.size(); ++i) {
@@ -38,7 +38,10 @@ void Packer::Fill(std::span<const PieceRef> pieces, std::span<Bytes> packed) con
     const std::span out(cells.mutable_data() + used, pieces[i].bytes);
     CopyCells(cut, part.box, part.cells, cut, out.data(), part.layout->cell_bytes());
     part.rounding.Apply(out);
-    packed[i] = cells.Slice(used, CompressInPlace(out, scratch));
+    // An array that this change creates seems packed even where the log will not make it so.
+    const bool packs = part.layout->packs && level >= Level::kRelease05;
+    packed[i] = cells.Slice(used, packs ? PackInPlace(out, part.layout->cell_bytes(), scratch)
+                                        : CompressInPlace(out, scratch));
     used += packed[i].size();
   }
 }
@@ -73,7 +76,7 @@ Task<std::vector<Bytes>> Packer::Pack(std::span<const PieceRef> pieces, pb::Stag
     }
     filled_.NotifyAll();
   };
-  const auto fill = [&] { Fill(pieces, packed); };
+  const auto fill = [&, level = client_.view().map()->level()] { Fill(pieces, level, packed); };
   const ClientOptions& options = client_.options();
   if (options.max_streams > 1 && fresh_bytes >= options.large_call_bytes() &&
       client_.staging_room().held() > kLeastOffloadedMessages * options.message_bytes) {

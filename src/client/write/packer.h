@@ -18,7 +18,7 @@ class Packer {
  private:
   using Key = std::pair<std::uint32_t, std::int64_t>;  // A piece's box and ordinal.
 
-  void Fill(std::span<const PieceRef> pieces, std::span<Bytes> packed) const;
+  void Fill(std::span<const PieceRef> pieces, Level level, std::span<Bytes> packed) const;
 
   Client& client_;
   const PlannedChange& change_;

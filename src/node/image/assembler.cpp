@@ -120,7 +120,12 @@ Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loade
       return cells;
     });
   }
-  loaded.image.cells = std::move(cells);
+  loaded.image.cells = cells;
+  if (!layout->packs) co_return Status();
+  loaded.image.cells = co_await Compute(runtime_, size, [cells, layout] {
+    auto packed = PackedCells::Pack(cells.span(), layout->cell_bytes());
+    return packed ? ChunkCells::ToKeep(*std::move(packed)) : ChunkCells(cells);
+  });
   co_return Status();
 }
 

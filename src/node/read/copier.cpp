@@ -117,6 +117,8 @@ Task<Status> Copier::Fetch(Images::LayoutPtr layout, ChunkKey chunk, Version at,
   std::optional<ChunkCells> image;
   if (response.masked()) {
     image = ChunkCells::FromMasked(cells, layout->BoxOf(chunk).cell_count(), layout->cell_bytes());
+  } else if (response.packed()) {
+    image = ChunkCells::FromPacked(cells, *layout);
   } else if (cells.empty() || std::ssize(cells) == layout->chunk_bytes()) {
     image = cells;
   }
@@ -148,6 +150,7 @@ Answered<CopyImageMethod> Copier::Copy(const pb::CopyImageRequest& request, cons
   answer.message.set_last_freed(Raw(log_.state().last_freed));
   const ChunkCells& cells = loaded.image.cells;
   answer.message.set_masked(request.takes_masks() && cells.is_masked());
+  answer.message.set_packed(request.takes_masks() && cells.is_packed());
   if (!cells.empty()) answer.cells = {request.takes_masks() ? cells.bytes() : cells.Plain()};
   co_return answer;
 }

@@ -15,6 +15,9 @@ constexpr std::int64_t kMinRunBytes = kKiB;
 constexpr std::int64_t kMinBytesInRuns = 256 * kKiB;
 // A larger answer is better cut on one thread while another sends the one before it.
 constexpr std::int64_t kMaxLateBytes = 2 * kMiB;
+constexpr std::int64_t kMaxLateWorkFactor = 4;
+// A client checks all of an excerpt's bundles, so the cut must be this part of its chunk.
+constexpr std::int64_t kLeastExcerptDivisor = 16;
 
 // The dimensions along which the cut is one unbroken run of its image, and the run's length.
 std::pair<DimMask, std::int64_t> RunOf(const Box& cut, const Box& chunk) {
@@ -78,6 +81,7 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
   }
   plan.layout = array->layout;
   plan.masks = request.takes_masks();
+  plan.packed = plan.masks && request.takes_packed();
   UPWELL_LET(selected, SelectCuts(*array, request.selections()));
   plan.selected = std::move(selected);
   if (plan.selected.cuts.empty()) return Error(Code::kInvalidArgument, "the read names no chunk");
@@ -87,7 +91,7 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
 CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan)
     : runtime_(runtime),
       plan_(plan),
-      masked_bytes_(std::make_shared<std::vector<std::int64_t>>(plan.selected.cuts.size())) {
+      forms_(std::make_shared<std::vector<Form>>(plan.selected.cuts.size())) {
   const auto& cuts = plan.selected.cuts;
   if (!plan.outputs.empty()) {
     joined_ = Bytes::Allocate(plan.selected.bytes);
@@ -110,36 +114,53 @@ CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan)
     offsets_[i] = offsets_[i - 1] + cuts[i - 1].box.cell_count() * plan.layout->cell_bytes();
 }
 
-std::int64_t CellCutter::Job::MaskedBytes(const Layout& layout) const {
-  return image.is_plain() ? 0 : image.MaskedBytes(layout, cut.box, layout.BoxOf(cut.chunk));
+CellCutter::Form CellCutter::Job::SmallestForm(const Layout& layout, bool masks,
+                                               bool packed) const {
+  if (!masks || image.is_plain()) return {};
+  const Box chunk = layout.BoxOf(cut.chunk);
+  const Form masked{image.MaskedBytes(layout, cut.box, chunk)};
+  if (!packed || !image.is_packed() ||
+      cut.box.cell_count() < chunk.cell_count() / kLeastExcerptDivisor)
+    return masked;
+  const Form excerpt{image.packed().ExcerptBytes(PackedCells::BundlesOf(cut.box, chunk)), true};
+  const std::int64_t rival =
+      masked.bytes != 0 ? masked.bytes : cut.box.cell_count() * layout.cell_bytes();
+  return excerpt.bytes < rival ? excerpt : masked;
 }
 
-void CellCutter::Job::Run(const Layout& layout, std::int64_t masked_bytes,
-                          std::byte* joined) const {
+void CellCutter::Job::Run(const Layout& layout, Form form, std::byte* joined) const {
   const Box chunk = layout.BoxOf(cut.chunk);
-  if (masked_bytes == 0) return image.CopyTo(layout, cut.box, chunk, cut.box, joined + offset);
-  image.CutMasked(layout, cut.box, chunk, std::span(joined + offset, masked_bytes));
+  if (form.bytes == 0) return image.CopyTo(layout, cut.box, chunk, cut.box, joined + offset);
+  if (form.packed)
+    return image.packed().CutExcerpt(PackedCells::BundlesOf(cut.box, chunk), joined + offset);
+  image.CutMasked(layout, cut.box, chunk, std::span(joined + offset, form.bytes));
 }
 
 void CellCutter::Take(std::size_t cut, const Image& image) {
   lo_ = std::max(lo_, image.version);
   if (!making_.empty()) return TakeForOutput(cut, image);
+  const Layout& layout = *plan_.layout;
   const Cut& taken = plan_.selected.cuts[cut];
-  const std::int64_t bytes = taken.box.cell_count() * plan_.layout->cell_bytes();
-  const bool whole_mask =
-      plan_.masks && image.cells.is_masked() && bytes == plan_.layout->chunk_bytes();
-  if (!shared_.empty() && (image.cells.is_plain() || whole_mask)) {
-    shared_[cut] = image.cells.bytes();
-    if (whole_mask) (*masked_bytes_)[cut] = std::ssize(shared_[cut]);
+  const ChunkCells& cells = image.cells;
+  const std::int64_t bytes = taken.box.cell_count() * layout.cell_bytes();
+  const bool as_it_is = bytes == layout.chunk_bytes() &&
+                        (cells.is_packed() ? plan_.packed : plan_.masks && cells.is_masked());
+  if (!shared_.empty() && (cells.is_plain() || as_it_is)) {
+    shared_[cut] = cells.bytes();
+    if (as_it_is) (*forms_)[cut] = {std::ssize(cells.bytes()), cells.is_packed()};
     return;
   }
-  jobs_.push_back({cut, taken, image.cells, offsets_[cut]});
-  job_bytes_ += bytes;
+  jobs_.push_back({cut, taken, cells, offsets_[cut]});
+  job_bytes_ += cells.is_packed()
+                    ? cells.packed().UnpackedBytes(taken.box, layout.BoxOf(taken.chunk))
+                    : bytes;
 }
 
 void CellCutter::TakeForOutput(std::size_t cut, const Image& image) {
   const auto making = std::prev(std::ranges::upper_bound(making_, cut, {}, &Making::first_cut));
   making->images[cut - making->first_cut] = image.cells;
+  // It may have to unpack all of the image for a few of its cells.
+  if (image.cells.is_packed()) job_bytes_ += plan_.layout->chunk_bytes();
   if (++making->taken < making->images.size()) return;
   const Output& output = plan_.outputs[making - making_.begin()];
   makes_.emplace_back([make = output.make, images = std::move(making->images),
@@ -150,12 +171,12 @@ void CellCutter::TakeForOutput(std::size_t cut, const Image& image) {
 Task<> CellCutter::Copy() {
   if (joined_.empty() && !jobs_.empty()) joined_ = Bytes::Allocate(plan_.selected.bytes);
   auto copy = [layout = plan_.layout, joined = joined_, jobs = std::exchange(jobs_, {}),
-               makes = std::exchange(makes_, {}), masks = plan_.masks,
-               masked_bytes = masked_bytes_] {
+               makes = std::exchange(makes_, {}), masks = plan_.masks, packed = plan_.packed,
+               forms = forms_] {
     for (const auto& make : makes) make();
     for (const Job& job : jobs) {
-      if (masks) (*masked_bytes)[job.index] = job.MaskedBytes(*layout);
-      job.Run(*layout, (*masked_bytes)[job.index], joined.mutable_data());
+      (*forms)[job.index] = job.SmallestForm(*layout, masks, packed);
+      job.Run(*layout, (*forms)[job.index], joined.mutable_data());
     }
     return true;
   };
@@ -163,22 +184,26 @@ Task<> CellCutter::Copy() {
 }
 
 LateCells CellCutter::CopyLate() {
-  if (jobs_.size() != plan_.selected.cuts.size() || job_bytes_ > kMaxLateBytes) return {};
+  if (jobs_.size() != plan_.selected.cuts.size() || plan_.selected.bytes > kMaxLateBytes) return {};
+  // The loop sends a small answer itself, and must not unpack much for it.
+  if (job_bytes_ >
+      std::max(Runtime::kMaxInlineWorkBytes, kMaxLateWorkFactor * plan_.selected.bytes))
+    return {};
   std::size_t size = 0;
   for (Job& job : jobs_) {
-    if (plan_.masks) (*masked_bytes_)[job.index] = job.MaskedBytes(*plan_.layout);
+    (*forms_)[job.index] = job.SmallestForm(*plan_.layout, plan_.masks, plan_.packed);
     job.offset = std::exchange(size, size + SentBytes(job.index));
   }
-  return {size, [layout = plan_.layout, jobs = std::move(jobs_),
-                 masked_bytes = masked_bytes_](std::byte* joined) {
-            for (const Job& job : jobs) job.Run(*layout, (*masked_bytes)[job.index], joined);
+  return {size,
+          [layout = plan_.layout, jobs = std::move(jobs_), forms = forms_](std::byte* joined) {
+            for (const Job& job : jobs) job.Run(*layout, (*forms)[job.index], joined);
           }};
 }
 
 std::size_t CellCutter::SentBytes(std::size_t cut) const {
-  const std::int64_t masked = (*masked_bytes_)[cut];
-  return masked != 0 ? masked
-                     : plan_.selected.cuts[cut].box.cell_count() * plan_.layout->cell_bytes();
+  const std::int64_t bytes = (*forms_)[cut].bytes;
+  return bytes != 0 ? bytes
+                    : plan_.selected.cuts[cut].box.cell_count() * plan_.layout->cell_bytes();
 }
 
 std::vector<Bytes> CellCutter::Finish() const {
@@ -187,9 +212,9 @@ std::vector<Bytes> CellCutter::Finish() const {
   for (std::size_t i = 0; i < offsets_.size(); ++i) {
     if (shared_.empty() || shared_[i].empty()) {
       const std::size_t first = offsets_[i];
-      while (shared_.empty() && (*masked_bytes_)[i] == 0 && i + 1 < offsets_.size()) ++i;
+      while (shared_.empty() && (*forms_)[i].bytes == 0 && i + 1 < offsets_.size()) ++i;
       parts.push_back(joined_.Slice(first, offsets_[i] + SentBytes(i) - first));
-    } else if ((*masked_bytes_)[i] != 0) {
+    } else if ((*forms_)[i].bytes != 0) {
       parts.push_back(shared_[i]);
     } else {
       AppendRuns(*plan_.layout, plan_.selected.cuts[i], shared_[i], parts);
@@ -199,8 +224,10 @@ std::vector<Bytes> CellCutter::Finish() const {
 }
 
 void CellCutter::Describe(pb::ReadResponse& response) const {
-  if (std::ranges::any_of(*masked_bytes_, std::identity()))
-    response.mutable_masked_bytes()->Assign(masked_bytes_->begin(), masked_bytes_->end());
+  if (std::ranges::none_of(*forms_, &Form::bytes)) return;
+  for (const Form& form : *forms_) response.add_masked_bytes(form.bytes);
+  if (std::ranges::none_of(*forms_, &Form::packed)) return;
+  for (const Form& form : *forms_) response.add_packed(form.packed);
 }
 
 }  // namespace upwell

@@ -23,6 +23,7 @@ struct ReadPlan {
   Selected selected;
   std::vector<Output> outputs = {};  // Empty if the cuts' cells are sent as they are.
   bool masks = false;                // Whether the client takes cuts in the masked form.
+  bool packed = false;               // Or as excerpts of the packed one.
 };
 
 Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request);
@@ -46,18 +47,24 @@ class CellCutter {
   Version lo() const { return lo_; }
   // Requires that every cut has been taken and copied.
   std::vector<Bytes> Finish() const;
-  // Says which cuts are masked. Call it after `CopyLate` has given cells, or beside `Finish`.
+  // Gives each cut's form. Call it after `CopyLate` has given cells, or beside `Finish`.
   void Describe(pb::ReadResponse& response) const;
 
  private:
+  // How a cut is sent.
+  struct Form {
+    std::int64_t bytes = 0;  // Zero if it is plain.
+    bool packed = false;     // Or else masked.
+  };
+
   struct Job {
     std::size_t index = 0;
     Cut cut;
     ChunkCells image;
     std::size_t offset = 0;
 
-    std::int64_t MaskedBytes(const Layout& layout) const;
-    void Run(const Layout& layout, std::int64_t masked_bytes, std::byte* joined) const;
+    Form SmallestForm(const Layout& layout, bool masks, bool packed) const;
+    void Run(const Layout& layout, Form form, std::byte* joined) const;
   };
 
   // An output, with as many of its images as have come.
@@ -80,8 +87,8 @@ class CellCutter {
   Bytes joined_;                      // Empty until the first copy.
   std::vector<std::size_t> offsets_;  // Of the cuts in that.
   std::vector<Bytes> shared_;         // The images that cuts are sent from, if all cuts are large.
-  // For each cut, and zero if it is plain. The threads that copy fill it in.
-  std::shared_ptr<std::vector<std::int64_t>> masked_bytes_;
+  // For each cut. The threads that copy fill it in.
+  std::shared_ptr<std::vector<Form>> forms_;
   Version lo_{};
 };
 

@@ -25,7 +25,7 @@ Task<Result<std::vector<Bytes>>> SplitCells(Runtime& runtime, const pb::StageReq
   if (tried_bytes == 0) co_return pieces;
   const bool sound = co_await Compute(runtime, tried_bytes, [pieces, sizes = std::move(sizes)] {
     for (std::size_t i = 0; i < sizes.size(); ++i) {
-      if (Decompress(pieces[i], sizes[i]).empty()) return false;
+      if (!CanDecompress(pieces[i], sizes[i])) return false;
     }
     return true;
   });

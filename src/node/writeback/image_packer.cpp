@@ -195,7 +195,7 @@ Task<Result<Bytes>> ImagePacker::EncodeImage(ShardUpdate& update, const Job& job
     co_return Error(Code::kOutdated, "another node archived the shard");
   const Bytes block =
       co_await Compute(runtime_, 8 * job.layout->chunk_bytes(), [job, cells = loaded->image.cells] {
-        return upwell::EncodeImage(*job.layout, job.chunk, job.version, cells.Plain());
+        return upwell::EncodeImage(*job.layout, job.chunk, job.version, cells);
       });
   // This image may never reach the archive, so it must not replace the last copy of its base.
   if (!block.empty() && !tiers_.disk().IsProtected(job.chunk))

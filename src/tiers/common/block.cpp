@@ -13,11 +13,12 @@ namespace upwell {
 namespace {
 
 constexpr std::uint16_t kFormat = 1;
+constexpr std::uint16_t kPacked = 4;  // In a header, in place of a `Codec`.
 
 struct Header {
   std::uint64_t checksum = 0;
   std::uint16_t format = kFormat;
-  std::uint16_t codec = 0;  // Other than none, the payload is a Blosc buffer.
+  std::uint16_t codec = 0;  // Unless it is none or packed, the payload is a Blosc buffer.
   std::uint32_t size_bytes = 0;
 };
 
@@ -91,6 +92,59 @@ bool LooksCompressible(const Bytes& cells, Codec codec, std::size_t cell_bytes) 
   return Compress(Bytes::Join(runs).span(), codec, cell_bytes).has_value();
 }
 
+// Cells that repeat, such as categories, need a codec that finds matches. It is many times slower,
+// so on a sample it must save one part of the packed bytes, and another of the plain ones.
+bool BeatsPacking(Codec codec, const PackedCells& packed) {
+  constexpr std::int64_t kPackedDivisor = 16;
+  constexpr std::int64_t kPlainDivisor = 128;
+  constexpr std::int64_t kRuns = 4;
+  constexpr std::int64_t kRunDivisor = 64;
+  constexpr std::int64_t kMostRunBytes = 8 * kKiB;
+  const std::int64_t bundle_bytes = kBundleCells * packed.cell_bytes();
+  const std::int64_t bundles = packed.cell_count() / kBundleCells;
+  const std::int64_t runs = std::min(kRuns, bundles);
+  const auto run = std::clamp<std::int64_t>(bundles / kRunDivisor, 1, kMostRunBytes / bundle_bytes);
+  const Bytes sample = Bytes::Allocate(runs * run * bundle_bytes);
+  PackedCells::Reader reader(packed);
+  std::int64_t bytes = 0;
+  for (std::int64_t i = 0; i < runs; ++i) {
+    // Each at another place in its share, or all might lie on the same rows of their levels.
+    const std::int64_t first =
+        bundles * i / runs + (bundles / runs - run) * (2 * i + 1) / (2 * runs);
+    reader.Copy(first * kBundleCells, run * kBundleCells,
+                sample.mutable_data() + i * run * bundle_bytes);
+    bytes += packed.BytesBetween(first, first + run);
+  }
+  const std::optional<Bytes> rival = Compress(sample.span(), codec, packed.cell_bytes());
+  return rival &&
+         bytes - SizeOf(*rival) > std::max(bytes / kPackedDivisor, SizeOf(sample) / kPlainDivisor);
+}
+
+Bytes SealBlock(std::uint16_t codec, std::size_t size_bytes, const Bytes& payload,
+                std::uint64_t seal) {
+  const Header header{.codec = codec, .size_bytes = static_cast<std::uint32_t>(size_bytes)};
+  Bytes block = Bytes::Join(std::array{Bytes::Copy(BytesOf(header)), payload});
+  Seal(Writable(block), seal);
+  return block;
+}
+
+Result<Header> CheckedHeaderOf(const Bytes& block, std::int64_t size_bytes, std::uint64_t seal) {
+  UPWELL_TRY(VerifyBlock(block, seal));
+  const auto header = RecordAt<Header>(block.span());
+  if (header.format != kFormat || header.codec > kPacked) {
+    return Error(Code::kDataLoss, "a block has format {} and codec {}; use a newer Upwell",
+                 header.format, header.codec);
+  }
+  if (header.size_bytes != size_bytes) {
+    return Error(Code::kDataLoss, "a block holds {} bytes, not {}", header.size_bytes, size_bytes);
+  }
+  return header;
+}
+
+Bytes PayloadOf(const Bytes& block) {
+  return block.Slice(sizeof(Header), block.size() - sizeof(Header));
+}
+
 }  // namespace
 
 std::uint64_t ImageSeal(const ChunkKey& chunk, Version version) {
@@ -103,17 +157,24 @@ Bytes EncodeBlock(const Bytes& cells, Codec codec, std::int64_t cell_bytes, std:
   if (codec != Codec::kNone && LooksCompressible(cells, codec, cell_bytes)) {
     compressed = Compress(cells.span(), codec, cell_bytes);
   }
-  const Header header{.codec = Raw(compressed ? codec : Codec::kNone),
-                      .size_bytes = static_cast<std::uint32_t>(cells.size())};
-  Bytes block = Bytes::Join(std::array{Bytes::Copy(BytesOf(header)), compressed.value_or(cells)});
-  Seal(Writable(block), seal);
-  return block;
+  return SealBlock(Raw(compressed ? codec : Codec::kNone), cells.size(), compressed.value_or(cells),
+                   seal);
 }
 
 Bytes EncodeImage(const Layout& layout, const ChunkKey& chunk, Version version,
-                  const Bytes& cells) {
-  if (AllCellsAre(cells.span(), layout.fill_value)) return {};
-  return EncodeBlock(cells, layout.codec, layout.cell_bytes(), ImageSeal(chunk, version));
+                  const ChunkCells& cells) {
+  const std::uint64_t seal = ImageSeal(chunk, version);
+  const bool stays_packed = layout.packs && cells.is_packed() && cells.packed().ocean_count() > 0;
+  const Bytes plain = stays_packed ? Bytes() : cells.Plain();
+  if (!stays_packed && AllCellsAre(plain.span(), layout.fill_value)) return {};
+  std::optional<PackedCells> fresh;
+  if (layout.packs && !stays_packed) fresh = PackedCells::Pack(plain.span(), layout.cell_bytes());
+  if (stays_packed || fresh) {
+    const PackedCells& packed = fresh ? *fresh : cells.packed();
+    if (!BeatsPacking(layout.codec, packed))
+      return SealBlock(kPacked, layout.chunk_bytes(), packed.bytes(), seal);
+  }
+  return EncodeBlock(stays_packed ? cells.Plain() : plain, layout.codec, layout.cell_bytes(), seal);
 }
 
 Bytes EncodeTombstone(const ChunkKey& chunk, Version version) {
@@ -126,7 +187,10 @@ std::optional<std::size_t> LengthOfBlock(std::span<const std::byte> bytes) {
   const auto header = RecordAt<Header>(bytes);
   const std::span<const std::byte> rest = bytes.subspan(sizeof(Header));
   std::size_t payload_bytes = header.size_bytes;
-  if (header.codec != Raw(Codec::kNone)) {
+  if (header.codec == kPacked) {
+    payload_bytes = PackedCells::StatedBytes(rest);
+    if (payload_bytes == 0) return std::nullopt;
+  } else if (header.codec != Raw(Codec::kNone)) {
     if (rest.size() < BLOSC_MIN_HEADER_LENGTH) return std::nullopt;
     std::size_t unused = 0;
     blosc_cbuffer_sizes(rest.data(), &unused, &payload_bytes, &unused);
@@ -142,20 +206,25 @@ Status VerifyBlock(const Bytes& block, std::uint64_t seal) {
   return Error(Code::kDataLoss, "a block of {} bytes fails its checksum", block.size());
 }
 
-Result<Bytes> DecodeBlock(const Bytes& block, std::int64_t size_bytes, std::uint64_t seal) {
-  UPWELL_TRY(VerifyBlock(block, seal));
-  const auto header = RecordAt<Header>(block.span());
-  if (header.format != kFormat || header.codec > Raw(Codec::kZstdOfDifferences)) {
-    return Error(Code::kDataLoss, "a block has format {} and codec {}; use a newer Upwell",
-                 header.format, header.codec);
+Result<ChunkCells> DecodeImage(const Layout& layout, const Bytes& block, std::uint64_t seal) {
+  if (block.size() >= sizeof(Header) && RecordAt<Header>(block.span()).codec == kPacked) {
+    UPWELL_TRY(CheckedHeaderOf(block, layout.chunk_bytes(), seal));
+    auto packed = PackedCells::Parse(PayloadOf(block), layout.chunk_bytes());
+    if (packed && packed->cell_bytes() == layout.cell_bytes())
+      return ChunkCells::ToKeep(*std::move(packed));
   }
-  if (header.size_bytes != size_bytes) {
-    return Error(Code::kDataLoss, "a block holds {} bytes, not {}", header.size_bytes, size_bytes);
-  }
+  UPWELL_LET(plain, DecodeBlock(block, layout.chunk_bytes(), seal));
+  return ChunkCells(std::move(plain));
+}
 
+Result<Bytes> DecodeBlock(const Bytes& block, std::int64_t size_bytes, std::uint64_t seal) {
+  UPWELL_LET(header, CheckedHeaderOf(block, size_bytes, seal));
   const std::span<const std::byte> payload = block.span().subspan(sizeof(Header));
   if (header.codec == Raw(Codec::kNone)) {
     if (payload.size() == header.size_bytes) return Bytes::Copy(payload);
+  } else if (header.codec == kPacked) {
+    if (auto packed = PackedCells::Parse(PayloadOf(block), size_bytes))
+      return ChunkCells(*std::move(packed)).Plain();
   } else if (std::size_t size = 0;
              blosc_cbuffer_validate(payload.data(), payload.size(), &size) == 0 &&
              size == header.size_bytes) {

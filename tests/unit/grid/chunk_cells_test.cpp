@@ -7,12 +7,13 @@
 #include <random>
 
 #include "grid/copy.h"
+#include "grid/land.h"
 #include "grid/points.h"
 
 namespace upwell {
 namespace {
 
-constexpr int kCases = 1000;
+constexpr int kCases = 1000;  // As many again are packed.
 
 class Case {
  public:
@@ -31,6 +32,19 @@ class Case {
         plain += is_land || form == 0 || form == 9 ? land : Noise(layout.cell_bytes());
     }
     if (form != 0) cells = ChunkCells(Bytes::Copy(plain)).WithoutLand(layout.cell_bytes());
+    if (seed >= kCases && HasIntegerSize(layout.cell_bytes())) Pack();
+  }
+
+  // The same cells in the packed form, with smooth stretches among the noise.
+  void Pack() {
+    for (std::size_t at = 0; at < plain.size(); ++at) {
+      if (at / 3000 % 2 == 0 && at % layout.cell_bytes() != 0) plain[at] = 1;
+    }
+    const Bytes room = Bytes::Allocate(2 * plain.size() + 100);
+    const std::size_t size = PackedCells::Pack(std::as_bytes(std::span(plain)), layout.cell_bytes(),
+                                               {room.mutable_data(), room.size()});
+    cells = ChunkCells(PackedCells::Parse(room.Slice(0, size), std::ssize(plain)).value());
+    if (Between(0, 3) == 0) cells = ChunkCells::ToKeep(cells.packed());
   }
 
   std::int64_t Between(std::int64_t least, std::int64_t most) {
@@ -76,11 +90,11 @@ class Case {
 
 TEST(ChunkCells, GiveWhatAPlainArrayGives) {
   int masked = 0;
-  for (int seed = 0; seed < kCases; ++seed) {
+  for (int seed = 0; seed < 2 * kCases; ++seed) {
     SCOPED_TRACE(seed);
     Case c(seed);
     masked += c.cells.is_masked() ? 1 : 0;
-    ASSERT_LE(c.cells.size(), c.plain.size());
+    ASSERT_TRUE(c.cells.is_packed() || c.cells.size() <= c.plain.size());
     ASSERT_EQ(c.cells.Plain().text(), c.cells.empty() ? "" : c.plain);
     const Box to_box = c.PartOf(c.whole);
     const Box part = c.cells.empty() ? to_box : c.PartOf(to_box);
@@ -96,7 +110,7 @@ TEST(ChunkCells, GiveWhatAPlainArrayGives) {
 
 TEST(ChunkCells, TravelMaskedAndRefuseDamage) {
   int masked = 0;
-  for (int seed = 0; seed < kCases; ++seed) {
+  for (int seed = 0; seed < 2 * kCases; ++seed) {
     SCOPED_TRACE(seed);
     Case c(seed);
     const Box part = c.PartOf(c.whole);
@@ -117,7 +131,24 @@ TEST(ChunkCells, TravelMaskedAndRefuseDamage) {
     damaged[8 + bit / 8] = static_cast<char>(damaged[8 + bit / 8] ^ (1 << (bit % 8)));
     ASSERT_FALSE(receive(damaged));
   }
-  EXPECT_GT(masked, kCases / 5);
+  EXPECT_GT(masked, 2 * kCases / 5);
+}
+
+TEST(ChunkCells, TravelAsExcerptsOfThePackedForm) {
+  int smaller = 0;
+  for (int seed = kCases; seed < 2 * kCases; ++seed) {
+    SCOPED_TRACE(seed);
+    Case c(seed);
+    if (!c.cells.is_packed()) continue;
+    const Box part = c.PartOf(c.whole);
+    const PackedCells::Runs runs = PackedCells::BundlesOf(part, c.whole);
+    const Bytes sent = Bytes::Allocate(c.cells.packed().ExcerptBytes(runs));
+    c.cells.packed().CutExcerpt(runs, sent.mutable_data());
+    smaller += sent.size() < c.cells.bytes().size() ? 1 : 0;
+    const ChunkCells received(PackedCells::Parse(sent, std::ssize(c.plain)).value());
+    ASSERT_EQ(c.Copied(received, part, c.whole, part), c.Expected(part, part));
+  }
+  EXPECT_GT(smaller, kCases / 5);
 }
 
 TEST(ChunkCells, RefuseAMaskWithBitsBeyondItsCells) {

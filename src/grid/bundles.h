@@ -1,0 +1,44 @@
+// Packs and unpacks one bundle of the packed form, with the widest vectors that the processor has.
+// docs/formats.md gives the bytes, which are the same on every processor.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+namespace upwell {
+
+inline constexpr std::int64_t kBundleCells = 256;
+// Room for one bundle in any form, and for what whole vectors write past it.
+inline constexpr std::int64_t kBundleRoomBytes = kBundleCells * 8 + 192;
+// So many bytes after a packed bundle may be read, though they count for nothing.
+inline constexpr std::int64_t kBundlePadBytes = 16;
+
+using BundleMask = std::array<std::uint64_t, kBundleCells / 64>;  // Set where a cell is ocean.
+struct alignas(64) BundleRoom : std::array<std::byte, kBundleRoomBytes> {};
+
+// For cells of one size. `count` is 1 to `kBundleCells`, and no pointer need be aligned.
+struct BundleCoder {
+  // Requires `HasIntegerSize`.
+  static const BundleCoder& For(std::int64_t cell_bytes);
+
+  struct Parts {
+    std::uint16_t size_bytes = 0;  // Zero if the bundle is malformed, or passes the limit.
+    std::uint16_t mask_bytes = 0;  // Its ocean follows these.
+    std::uint16_t ocean_count = 0;
+  };
+
+  // Gives the bundle's end. Requires a `BundleRoom` at `to`.
+  std::byte* (*pack)(const std::byte* cells, std::size_t count, std::optional<std::uint64_t> land,
+                     std::byte* to);
+  // Checks any bytes. Requires padding after `limit`.
+  Parts (*scan)(const std::byte* from, const std::byte* limit, std::size_t count, BundleMask& mask);
+  // Takes an ocean that `scan` found, with its number of cells. Writes them in whole sixteens.
+  void (*unpack)(const std::byte* ocean, std::size_t count, std::byte* to);
+  // Puts the land back among the cells in `ocean`. Writes just `kBundleCells` cells.
+  void (*expand)(const BundleRoom& ocean, const BundleMask& mask, std::uint64_t land,
+                 std::byte* to);
+};
+
+}  // namespace upwell
