@@ -51,7 +51,7 @@ class Scene:
     """A group of like arrays, which is checked as one object."""
 
     name: str
-    codecs: tuple  # One for each array.
+    codecs: tuple  # One for each array. None is the default, which packs.
     atoms: tuple  # Steps, rows and columns.
     atom: tuple  # Cells in a row of atoms, and in a column: an even number.
     chunk: tuple
@@ -273,26 +273,26 @@ def create_array(group, number, shape, chunks, codec, dtype, partition=sources.D
 SCENES = {
     scene.name: scene
     for scene in [
-        Scene("wide", ("zstd",), atoms=(1, 4, 5), atom=(30, 38), chunk=(1, 24, 24)),  # 40 chunks.
+        Scene("wide", (None,), atoms=(1, 4, 5), atom=(30, 38), chunk=(1, 24, 24)),  # 40 chunks.
         Scene("single", ("none",), atoms=(1, 3, 3), atom=(8, 8), chunk=(1, 24, 24)),
         Scene("trio", ("zstd", "lz4", "none"), atoms=(1, 2, 3), atom=(21, 22), chunk=(1, 32, 32)),
         Scene("deep", ("lz4",), atoms=(48, 2, 2), atom=(90, 126), chunk=(1, 128, 128)),
-        Scene("large", ("zstd",), atoms=(1, 2, 3), atom=(650, 500), chunk=(1, 180, 180)),  # 15 MB.
-        Scene("hot", ("zstd",), atoms=(1, 2, 2), atom=(24, 48), chunk=(1, 48, 48)),  # 2 chunks.
+        Scene("large", (None,), atoms=(1, 2, 3), atom=(650, 500), chunk=(1, 180, 180)),  # 15 MB.
+        Scene("hot", (None,), atoms=(1, 2, 2), atom=(24, 48), chunk=(1, 48, 48)),  # 2 chunks.
         Scene("resting", ("zstd", "lz4"), atoms=(2, 4, 6), atom=(16, 16), chunk=(1, 32, 32)),
         Scene("still", ("none",), atoms=(1, 3, 4), atom=(8, 8), chunk=(1, 8, 8)),
         Scene("bulky", ("lz4",), atoms=(3, 2, 2), atom=(130, 190), chunk=(1, 256, 200)),
         Scene("calm", ("lz4",), atoms=(20, 1, 3), atom=(16, 16), chunk=(1, 16, 16)),
         Scene("guarded", ("none",), atoms=(3, 1, 8), atom=(8, 8), chunk=(1, 8, 8)),
-        Scene("laid", ("zstd",), atoms=(40, 2, 2), atom=(20, 20), chunk=(1, 32, 32)),
+        Scene("laid", (None,), atoms=(40, 2, 2), atom=(20, 20), chunk=(1, 32, 32)),
         Scene("swept", ("lz4",), atoms=(150, 1, 2), atom=(16, 16), chunk=(1, 16, 16)),
-        Scene("ranked", ("zstd",), atoms=(2, 12, 3), atom=(20, 40), chunk=(1, 48, 64)),
+        Scene("ranked", (None,), atoms=(2, 12, 3), atom=(20, 40), chunk=(1, 48, 64)),
         Scene("asleep", ("none",), atoms=(1, 4, 4), atom=(8, 8), chunk=(1, 8, 8)),
         Scene("mobbed", ("none",), (1, 1, 2), (128, 128), (1, 128, 128), partition=("time",)),
-        Coast("coast", ("zstd", "lz4"), atoms=(30, 2, 2), atom=(96, 120), chunk=(1, 128, 128)),
-        Coast("shore", ("zstd",), atoms=(2, 2, 3), atom=(130, 120), chunk=(1, 128, 128)),
+        Coast("coast", (None, "lz4"), atoms=(30, 2, 2), atom=(96, 120), chunk=(1, 128, 128)),
+        Coast("shore", (None,), atoms=(2, 2, 3), atom=(130, 120), chunk=(1, 128, 128)),
         Coast("fortran", ("lz4",), atoms=(20, 2, 2), atom=(48, 120), chunk=(1, 64, 128)),
-        Rounded("rounded", ("zstd",), (2, 2, 2), atom=(40, 60), chunk=(1, 64, 64), dtype="f8"),
+        Rounded("rounded", (None,), (2, 2, 2), atom=(40, 60), chunk=(1, 64, 64), dtype="f8"),
         Nursery("restarted"),
         Nursery("lives"),
         Series("appended", ("zstd", "none")),

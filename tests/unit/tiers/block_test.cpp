@@ -53,6 +53,52 @@ TEST(Block, DifferencesShrinkASmoothFieldAndGiveBackAnyCells) {
   }
 }
 
+Layout PackedRow(std::int64_t cells) {
+  return {.rank = 1,
+          .chunk_shape = {cells},
+          .fill_value = std::string(4, 0),
+          .codec = Codec::kZstd,
+          .packs = true};
+}
+
+// 65,536 cells.
+template <typename Next>
+Bytes RowOf(Next next) {
+  std::vector<std::uint32_t> cells(1 << 16);
+  for (std::uint32_t i = 0; i < cells.size(); ++i) cells[i] = next(i);
+  return Bytes::Copy(std::as_bytes(std::span(cells)));
+}
+
+TEST(Block, AnImageIsPackedUnlessItsCellsRepeatOrAreNoise) {
+  const Layout layout = PackedRow(1 << 16);
+  const std::uint64_t seal = ImageSeal({}, Version{1});
+  sim::Dice dice(1);
+  std::int64_t walker = 1 << 20;
+  const auto walk = [&](auto i) { return i % 300 < 90 ? 0 : walker += dice.Between(-500, 500); };
+  const auto category = [](auto i) { return i % 7 * 1000; };
+  const auto noise = [&](auto) { return dice.Between(0, UINT32_MAX); };
+  for (const auto& [cells, packs] :
+       {std::pair(RowOf(walk), true), {RowOf(category), false}, {RowOf(noise), false}}) {
+    const Bytes block = EncodeImage(layout, {}, Version{1}, cells);
+    EXPECT_LE(block.size(), EncodeBlock(cells, Codec::kZstd, 4, seal).size());
+    EXPECT_EQ(LengthOfBlock(Bytes::Join(std::array{block, block}).span()), block.size());
+    EXPECT_TRUE(Must(DecodeBlock(block, SizeOf(cells), seal)).text() == cells.text());
+    const ChunkCells image = Must(DecodeImage(layout, block, seal));
+    EXPECT_EQ(image.is_packed(), packs);
+    EXPECT_TRUE(EncodeImage(layout, {}, Version{1}, image).text() == block.text());
+    EXPECT_EQ(DecodeImage(layout, block, seal + 1).code(), Code::kDataLoss);
+    EXPECT_EQ(DecodeImage(PackedRow(1 << 15), block, seal).code(), Code::kDataLoss);
+  }
+}
+
+TEST(Block, APackedImageOfFillHasNone) {
+  for (const std::uint32_t value : {0, 1}) {
+    const Bytes cells = RowOf([&](auto) { return value; });
+    const ChunkCells image(PackedCells::Pack(cells.span(), 4).value());
+    EXPECT_EQ(EncodeImage(PackedRow(1 << 16), {}, Version{1}, image).empty(), value == 0);
+  }
+}
+
 TEST(Block, RefusesEveryFlippedBitAndEveryCut) {
   const Bytes cells = Ramp(500);
   for (const Codec codec : {Codec::kNone, Codec::kZstd}) {
