@@ -84,13 +84,21 @@ constexpr auto kFlipped = [] {
   return flipped;
 }();
 
-// For each byte of a mask and each of its bits, how many of the lower bits are set.
-constexpr auto kRanks = [] {
-  std::array<std::array<std::uint32_t, 8>, 256> ranks{};
-  for (unsigned bits = 0; bits < ranks.size(); ++bits) {
-    for (unsigned i = 0; i < 8; ++i) ranks[bits][i] = std::popcount(bits & ((1U << i) - 1));
+// For each byte of a mask: how many bits are set below each of its bits, and where the set ones
+// are.
+using LaneOrder = std::array<std::uint8_t, 8>;
+struct LaneOrders {
+  std::array<LaneOrder, 256> ranks, places;
+};
+constexpr auto kOrders = [] {
+  LaneOrders orders{};
+  for (unsigned bits = 0; bits < 256; ++bits) {
+    for (unsigned i = 0, rank = 0; i < 8; rank += bits >> i++ & 1) {
+      orders.ranks[bits][i] = rank;
+      orders.places[bits][rank] = i;
+    }
   }
-  return ranks;
+  return orders;
 }();
 
 // How to find the fields of a group: which bytes go to each lane, and by how many bits it is then
@@ -160,24 +168,36 @@ struct Coder {
     }
   }
 
+  // Highway's own `Compress` is several times slower with GCC, and its older releases lack
+  // `Expand`.
+  static HWY_INLINE hn::Vec<Narrow> Reorder(hn::Vec<Narrow> lanes, const LaneOrder& order) {
+    const Narrow d;
+    const auto from = hn::PromoteTo(hn::Rebind<std::uint32_t, Narrow>(),
+                                    hn::LoadU(hn::Rebind<std::uint8_t, Narrow>(), order.data()));
+    if constexpr (sizeof(Lane) == 8) {
+      return hn::TableLookupLanes(lanes, hn::IndicesFromVec(d, hn::PromoteTo(d, from)));
+    } else {
+      return hn::TableLookupLanes(lanes, hn::IndicesFromVec(d, from));
+    }
+  }
+
   // Takes the ocean out of a whole bundle, and gives its number of cells.
   static HWY_INLINE std::size_t Squeeze(const std::byte* cells, Cell land, BundleMask& mask,
                                         Lane* ocean) {
-    const Wide d;
-    const Vector lands = hn::Set(d, static_cast<Lane>(land) << kSpareBits);
+    const Narrow d;
+    const auto lands = hn::Set(d, static_cast<Lane>(land) << kSpareBits);
     std::size_t kept = 0;
     for (std::uint64_t& word : mask) {
       std::uint64_t gathered = 0;
-      HWY_UNROLL(4)
-      for (std::size_t i = 0; i < 64; i += kLanes) {
-        const Vector some = LoadCells(d, cells + i * sizeof(Cell));
+      HWY_UNROLL(8)
+      for (std::size_t i = 0; i < 64; i += kNarrowLanes) {
+        const auto some = LoadCells(d, cells + i * sizeof(Cell));
         const auto is_ocean = hn::Ne(some, lands);
-        std::array<std::uint8_t, 8> stored{};
-        hn::StoreMaskBits(d, is_ocean, stored.data());
-        const auto bits = LoadValue<std::uint64_t>(stored.data());
-        hn::StoreU(hn::Compress(some, is_ocean), d, ocean + kept);
-        kept += hn::CountTrue(d, is_ocean);
-        gathered |= bits << i;
+        std::array<std::uint8_t, 8> bits{};
+        hn::StoreMaskBits(d, is_ocean, bits.data());
+        hn::StoreU(Reorder(some, kOrders.places[bits[0]]), d, ocean + kept);
+        kept += __builtin_popcount(bits[0]);
+        gathered |= std::uint64_t{bits[0]} << i;
       }
       word = gathered;
       cells += 64 * sizeof(Cell);
@@ -214,32 +234,38 @@ struct Coder {
     return width > kWidestField ? kCellBits : width;
   }
 
-  static HWY_INLINE void PutFields(Lane* fields, int width, std::byte* to) {
+  // Moves the two fields in each word together.
+  static HWY_INLINE void JoinPairs(Lane* fields, int width) {
+    const hn::Repartition<std::uint64_t, Wide> d;
+    for (std::size_t i = 0; i < kGroupCells; i += kLanes) {
+      const auto pairs = hn::BitCast(d, hn::Load(Wide(), fields + i));
+      const auto joined = hn::Or(hn::And(pairs, hn::Set(d, UINT32_MAX)),
+                                 hn::ShiftLeftSame(hn::ShiftRight<32>(pairs), width));
+      hn::Store(hn::BitCast(Wide(), joined), Wide(), fields + i);
+    }
+  }
+
+  static HWY_INLINE void PutFields(const Lane* fields, int width, std::byte* to) {
     if (width == kLaneBits) {
       std::memcpy(to, fields, kGroupCells * sizeof(Lane));
       return;
     }
     constexpr std::size_t kInWord = 8 / sizeof(Lane);
-    if constexpr (kInWord == 2) {
-      const hn::Repartition<std::uint64_t, Wide> d;
-      for (std::size_t i = 0; i < kGroupCells; i += kLanes) {
-        const auto pairs = hn::BitCast(d, hn::Load(Wide(), fields + i));
-        const auto joined = hn::Or(hn::And(pairs, hn::Set(d, UINT32_MAX)),
-                                   hn::ShiftLeftSame(hn::ShiftRight<32>(pairs), width));
-        hn::Store(hn::BitCast(Wide(), joined), Wide(), fields + i);
+    // Each half of a group fills whole bytes, so the processor can work on both at once.
+    HWY_UNROLL(2)
+    for (std::size_t half = 0; half < 2; ++half, fields += kGroupCells / 2, to += width) {
+      std::uint64_t pending = 0;
+      unsigned bits = 0;
+      std::size_t at = 0;
+      HWY_UNROLL(8)
+      for (std::size_t i = 0; i < kGroupCells / 2; i += kInWord) {
+        pending |= LoadValue<std::uint64_t>(fields + i) << bits;
+        StoreValue(to + at, pending);
+        bits += kInWord * width;
+        at += bits / 8;
+        pending >>= bits & ~7U;
+        bits %= 8;
       }
-      asm volatile("" : : "r"(fields) : "memory");  // Loads are quicker than extracting lanes.
-    }
-    std::uint64_t pending = 0;
-    unsigned bits = 0;
-    HWY_UNROLL(8)
-    for (std::size_t i = 0; i < kGroupCells; i += kInWord) {
-      pending |= LoadValue<std::uint64_t>(fields + i) << bits;
-      StoreValue(to, pending);
-      bits += kInWord * width;
-      to += bits / 8;
-      pending >>= bits & ~7U;
-      bits %= 8;
     }
   }
 
@@ -268,6 +294,8 @@ struct Coder {
     *to = static_cast<std::byte>(shift - kSpareBits);
     StoreValue(to + 1, static_cast<Cell>(ocean[0] >> kSpareBits));
     to = widths + groups;
+    for (std::size_t group = 0; sizeof(Lane) == 4 && group < groups; ++group)
+      JoinPairs(&fields[group * kGroupCells], static_cast<int>(widths[group]));
     for (std::size_t group = 0; group < groups; ++group) {
       const auto width = static_cast<int>(widths[group]);
       PutFields(&fields[group * kGroupCells], width, to);
@@ -361,7 +389,10 @@ struct Coder {
       return lanes;
     } else {
       const Wide d;
-      const Vector places = hn::Sub(hn::Iota(d, 0), hn::Set(d, kDistance));
+      // GCC would build an `Iota` anew each time.
+      static constexpr std::array<Lane, kGroupCells> kIota{0, 1, 2,  3,  4,  5,  6,  7,
+                                                           8, 9, 10, 11, 12, 13, 14, 15};
+      const Vector places = hn::Sub(hn::LoadU(d, kIota.data()), hn::Set(d, kDistance));
       const Vector within = hn::And(places, hn::Set(d, kLanes - 1));
       const Vector before = hn::TableLookupLanes(lanes, hn::IndicesFromVec(d, within));
       return RunningSums<2 * kDistance>(
@@ -400,15 +431,6 @@ struct Coder {
     }
   }
 
-  static HWY_INLINE hn::Vec<Narrow> RanksOf(std::uint8_t bits) {
-    const auto ranks = hn::LoadU(hn::Rebind<std::uint32_t, Narrow>(), kRanks[bits].data());
-    if constexpr (sizeof(Lane) == 8) {
-      return hn::PromoteTo(Narrow(), ranks);
-    } else {
-      return ranks;
-    }
-  }
-
   static void Expand(const BundleRoom& ocean, const BundleMask& mask, std::uint64_t land,
                      std::byte* to) {
     const Narrow d;
@@ -419,8 +441,7 @@ struct Coder {
       for (std::size_t i = 0; i < 64; i += kNarrowLanes) {
         const std::array<std::uint8_t, 8> bits{
             static_cast<std::uint8_t>(word >> i & ((1U << kNarrowLanes) - 1))};
-        const auto spread =
-            hn::TableLookupLanes(LoadCells(d, from), hn::IndicesFromVec(d, RanksOf(bits[0])));
+        const auto spread = Reorder(LoadCells(d, from), kOrders.ranks[bits[0]]);
         StoreCells(hn::IfThenElse(hn::LoadMaskBits(d, bits.data()), spread, lands), d,
                    to + i * sizeof(Cell));
         from += __builtin_popcount(bits[0]) * sizeof(Cell);

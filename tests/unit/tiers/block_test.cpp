@@ -82,8 +82,8 @@ TEST(Block, AnImageIsPackedUnlessItsCellsRepeatOrAreNoise) {
     const Bytes block = EncodeImage(layout, {}, Version{1}, cells);
     EXPECT_LE(block.size(), EncodeBlock(cells, Codec::kZstd, 4, seal).size());
     EXPECT_EQ(LengthOfBlock(Bytes::Join(std::array{block, block}).span()), block.size());
-    EXPECT_TRUE(Must(DecodeBlock(block, SizeOf(cells), seal)).text() == cells.text());
-    const ChunkCells image = Must(DecodeImage(layout, block, seal));
+    EXPECT_TRUE(DecodeBlock(block, SizeOf(cells), seal)->text() == cells.text());
+    const ChunkCells image = *DecodeImage(layout, block, seal);
     EXPECT_EQ(image.is_packed(), packs);
     EXPECT_TRUE(EncodeImage(layout, {}, Version{1}, image).text() == block.text());
     EXPECT_EQ(DecodeImage(layout, block, seal + 1).code(), Code::kDataLoss);
