@@ -51,8 +51,8 @@ class Namespace:
         """Makes an array whose cells all read as `fill_value`.
 
         `order` is the dimension that readers mostly sweep, and `partition` those that choose a
-        chunk's owner. `codec` is "zstd", "lz4" or "none". `keep_bits` rounds floats as they are
-        written, like netCDF's BitRound. A shape of () makes a scalar.
+        chunk's owner. `codec` is "packed", "zstd", "lz4" or "none". `keep_bits` rounds floats as
+        they are written, like netCDF's BitRound. A shape of () makes a scalar.
         """
         spec = make_spec(
             join(self._ref, name), shape, dtype, chunks=chunks, dims=dims, order=order,
