@@ -360,12 +360,6 @@ std::optional<ChunkCells> ChunkCells::FromMasked(Bytes masked, std::int64_t cell
   return cells;
 }
 
-std::optional<ChunkCells> ChunkCells::FromPacked(Bytes bytes, const Layout& layout) {
-  auto packed = PackedCells::Parse(std::move(bytes), layout.chunk_bytes());
-  if (!packed || packed->cell_bytes() != layout.cell_bytes()) return std::nullopt;
-  return ChunkCells(*std::move(packed));
-}
-
 std::size_t ChunkCells::size() const {
   if (index_ == nullptr) return bytes_.size();
   return bytes_.size() + sizeof(Index) + std::span(index_->kept_before).size_bytes() +

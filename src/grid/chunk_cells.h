@@ -26,7 +26,7 @@ class ChunkCells {
   // NOLINTNEXTLINE(google-explicit-constructor): plain cells are one of its forms.
   ChunkCells(Bytes plain) : bytes_(std::move(plain)) {}
 
-  explicit ChunkCells(PackedCells packed);
+  ChunkCells(PackedCells packed);  // NOLINT(google-explicit-constructor)
   // For cells that stay in memory, so it keeps none of those bytes. Noise is masked instead, which
   // takes as little room and is quicker to cut.
   static ChunkCells ToKeep(PackedCells packed);
@@ -38,8 +38,6 @@ class ChunkCells {
   // Checks bytes from elsewhere. Gives nothing unless they are the masked form of so many cells.
   static std::optional<ChunkCells> FromMasked(Bytes masked, std::int64_t cell_count,
                                               std::int64_t cell_bytes);
-  // Likewise for the packed form of a whole chunk.
-  static std::optional<ChunkCells> FromPacked(Bytes bytes, const Layout& layout);
 
   // The memory that it takes.
   std::size_t size() const;

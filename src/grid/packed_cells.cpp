@@ -22,6 +22,8 @@ struct PackedHeader {
 };
 
 constexpr std::int64_t kPackedFrameBytes = sizeof(PackedHeader) + kBundlePadBytes;
+constexpr std::int64_t kCacheLineBytes = 64;
+constexpr std::int64_t kScanAheadBytes = 2048;
 constexpr std::array kLandBundle{std::byte{1}, std::byte{0}};  // One edge, at its first cell.
 
 std::int64_t BundlesFor(std::int64_t cells) { return (cells + kBundleCells - 1) / kBundleCells; }
@@ -118,7 +120,10 @@ std::optional<PackedCells> PackedCells::Parse(Bytes bytes, std::int64_t plain_by
   cells.places_.resize(bundles + 1);
   const std::byte* from = bytes.data() + sizeof(PackedHeader);
   const std::byte* const limit = bytes.data() + bytes.size() - kBundlePadBytes;
-  for (std::int64_t i = 0; i < bundles; ++i) {
+  for (std::int64_t i = 0, fetched = 0; i < bundles; ++i) {
+    // Each bundle is found from the one before, so the processor would wait for memory at each.
+    const std::int64_t wanted = std::min(from - bytes.data() + kScanAheadBytes, std::ssize(bytes));
+    for (; fetched < wanted; fetched += kCacheLineBytes) __builtin_prefetch(bytes.data() + fetched);
     const auto found = cells.coder_->scan(from, limit, cells.CellsIn(i), cells.masks_[i]);
     if (found.size_bytes == 0) return std::nullopt;
     cells.places_[i] = {static_cast<std::uint32_t>(from - bytes.data()), found.mask_bytes,
@@ -133,8 +138,14 @@ std::optional<PackedCells> PackedCells::Parse(Bytes bytes, std::int64_t plain_by
   return cells;
 }
 
+std::optional<PackedCells> PackedCells::Parse(Bytes bytes, const Layout& of_chunk) {
+  auto cells = Parse(std::move(bytes), of_chunk.chunk_bytes());
+  if (cells && cells->cell_bytes() != of_chunk.cell_bytes()) cells.reset();
+  return cells;
+}
+
 std::size_t PackedCells::index_bytes() const {
-  return std::span(places_).size_bytes() + masks().size_bytes();
+  return sizeof *this + std::span(places_).size_bytes() + masks().size_bytes();
 }
 
 void PackedCells::MoveTo(Bytes room) {

@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "grid/bundles.h"
-#include "upwell/box.h"
+#include "grid/layout.h"
 
 namespace upwell {
 
@@ -36,6 +36,7 @@ class PackedCells {
   // Checks bytes from elsewhere, without unpacking them. Gives nothing unless they are the packed
   // form of so many plain ones.
   static std::optional<PackedCells> Parse(Bytes bytes, std::int64_t plain_bytes);
+  static std::optional<PackedCells> Parse(Bytes bytes, const Layout& of_chunk);
 
   const Bytes& bytes() const { return bytes_; }
   std::int64_t cell_count() const { return cell_count_; }

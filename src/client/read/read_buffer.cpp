@@ -44,7 +44,7 @@ bool ReadBuffer::Place(const PieceList& parcel, const Bytes& cells,
     if (masked == 0) {
       one = std::move(form);
     } else if (!packed.empty() && packed[sent.size()]) {
-      one = ChunkCells::FromPacked(std::move(form), layout);
+      one = PackedCells::Parse(std::move(form), layout);
     } else {
       one = ChunkCells::FromMasked(std::move(form), piece.bytes / layout.cell_bytes(),
                                    layout.cell_bytes());

@@ -1,6 +1,7 @@
 #include "node/image/assembler.h"
 
 #include "base/sabotage.h"
+#include "grid/compression.h"
 #include "grid/copy.h"
 #include "tiers/common/compute.h"
 
@@ -26,6 +27,39 @@ std::size_t PiecesThatFit(const ChunkKey& chunk, std::span<const DirtyPiece> pie
     ++count;
   }
   return count;
+}
+
+struct Layer {
+  Box box;
+  Bytes stored;
+};
+
+ChunkCells PackedIfItPays(const Layout& layout, const Bytes& plain) {
+  auto packed = layout.packs ? PackedCells::Pack(plain.span(), layout.cell_bytes()) : std::nullopt;
+  return packed ? ChunkCells::ToKeep(*std::move(packed)) : plain;
+}
+
+// Lays them over `plain`, or over a copy of `base` if that is empty. Gives plain cells unless these
+// layers are the last. One job does it all, so that the cells stay in the cache of one core.
+Result<ChunkCells> LayOver(const Layout& layout, const Box& whole, const ChunkCells& base,
+                           Bytes plain, const std::vector<Layer>& layers, bool are_last) {
+  const bool is_whole =
+      are_last && layers.size() == 1 && layers.front().box.cell_count() == whole.cell_count();
+  if (is_whole && std::ssize(layers.front().stored) < layout.chunk_bytes()) {
+    if (auto packed = PackedCells::Parse(layers.front().stored, layout))
+      return ChunkCells::ToKeep(*std::move(packed));
+  }
+  if (plain.empty() && !is_whole) {
+    plain = Bytes::Allocate(layout.chunk_bytes());
+    base.CopyTo(layout, whole, whole, whole, plain.mutable_data());
+  }
+  for (const auto& [box, stored] : layers) {
+    const Bytes piece = Decompress(stored, box.cell_count() * layout.cell_bytes());
+    if (piece.empty()) return Error(Code::kDataLoss, "the piece {} is malformed", ToString(box));
+    if (is_whole) return PackedIfItPays(layout, piece);
+    CopyCells(box, box, piece.data(), whole, plain.mutable_data(), layout.cell_bytes());
+  }
+  return are_last ? PackedIfItPays(layout, plain) : plain;
 }
 
 // A file that has changed does no harm if the pieces hide its cells. A base that lacks those is
@@ -86,7 +120,7 @@ Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loade
   const std::int64_t size = layout->chunk_bytes();
   const Box whole = layout->BoxOf(chunk);
   const ChunkCells base = std::exchange(loaded.image.cells, {});
-  Bytes cells;
+  ChunkCells cells;
   UPWELL_CHECK(loaded.image.version < pieces.front().version(),
                "the image of chunk {} would go back from version {} to {}", ToString(chunk),
                Raw(loaded.image.version), Raw(pieces.front().version()));
@@ -99,33 +133,18 @@ Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loade
       disk_read_bytes_ += piece.BytesIn(chunk);
       loaded_bytes_ += piece.BytesIn(chunk);
     }
-    UPWELL_CO_LET(gathered, co_await Gather(recipe, pieces.first(count)));
-    std::vector<std::pair<Box, Bytes>> layers;
+    UPWELL_CO_LET(gathered, co_await Gather(recipe, pieces.first(count), Unpacking::kLater));
+    std::vector<Layer> layers;
     for (std::size_t i = 0; i < count; ++i) {
-      if (!gathered[i].cells.empty())
-        layers.emplace_back(pieces[i].BoxIn(chunk), gathered[i].cells);
+      if (!gathered[i].cells.empty()) layers.push_back({pieces[i].BoxIn(chunk), gathered[i].cells});
     }
-    if (cells.empty() && pieces.size() == 1 && std::ssize(gathered.front().cells) == size) {
-      cells = gathered.front().cells;
-      break;
-    }
-    cells = co_await Compute(runtime_, size, [=, layers = std::move(layers)]() mutable {
-      if (cells.empty()) {
-        cells = Bytes::Allocate(size);
-        base.CopyTo(*layout, whole, whole, whole, cells.mutable_data());
-      }
-      for (const auto& [box, piece] : layers) {
-        CopyCells(box, box, piece.data(), whole, cells.mutable_data(), layout->cell_bytes());
-      }
-      return cells;
-    });
+    auto lay = [=, layers = std::move(layers), are_last = count == pieces.size()] {
+      return LayOver(*layout, whole, base, cells.bytes(), layers, are_last);
+    };
+    UPWELL_CO_LET(laid, co_await Compute(runtime_, size, std::move(lay)));
+    cells = std::move(laid);
   }
-  loaded.image.cells = cells;
-  if (!layout->packs) co_return Status();
-  loaded.image.cells = co_await Compute(runtime_, size, [cells, layout] {
-    auto packed = PackedCells::Pack(cells.span(), layout->cell_bytes());
-    return packed ? ChunkCells::ToKeep(*std::move(packed)) : ChunkCells(cells);
-  });
+  loaded.image.cells = std::move(cells);
   co_return Status();
 }
 
@@ -135,12 +154,15 @@ Task<ChunkCells> Assembler::WithoutLand(ChunkCells cells, std::int64_t cell_byte
                              [cells, cell_bytes] { return cells.WithoutLand(cell_bytes); });
 }
 
-Task<Result<std::vector<PeerPieces::Wanted>>> Assembler::Gather(
-    const Recipe& recipe, std::span<const DirtyPiece> pieces) {
+Task<Result<std::vector<PeerPieces::Wanted>>> Assembler::Gather(const Recipe& recipe,
+                                                                std::span<const DirtyPiece> pieces,
+                                                                Unpacking unpacking) {
   const ChunkKey& chunk = recipe.chunk();
   std::vector<PeerPieces::Wanted> wanted;
   for (const DirtyPiece& piece : pieces) {
     wanted.push_back({piece.KeyIn(chunk), piece.BytesIn(chunk)});
+    if (unpacking == Unpacking::kLater && !piece.clears())
+      wanted.back().cells = pieces_.AsItCame(wanted.back().key, wanted.back().size_bytes);
     if (!piece.clears()) continue;
     const auto fill = [layout = recipe.layout(), size_bytes = wanted.back().size_bytes] {
       const Bytes cells = Bytes::Allocate(size_bytes);

@@ -15,6 +15,8 @@ class Assembler {
     Version newest_until{};  // No commit after the image's own touches the chunk up to here.
   };
 
+  enum class Unpacking { kNow, kLater };  // Later is by `Decompress`.
+
   Assembler(Runtime& runtime, TierManager& tiers, SourceTier& sources, PieceStore& pieces,
             PeerPieces& peers, Counters& counters);
 
@@ -29,7 +31,8 @@ class Assembler {
   // The cells of some of the recipe's pieces, from this node or its peers. Fails with kDataLoss if
   // no node has one of them.
   Task<Result<std::vector<PeerPieces::Wanted>>> Gather(const Recipe& recipe,
-                                                       std::span<const DirtyPiece> pieces);
+                                                       std::span<const DirtyPiece> pieces,
+                                                       Unpacking unpacking = Unpacking::kNow);
   Task<Result<std::vector<PeerPieces::Wanted>>> Gather(ShardId shard,
                                                        std::vector<PeerPieces::Wanted> wanted);
 

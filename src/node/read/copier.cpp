@@ -118,7 +118,7 @@ Task<Status> Copier::Fetch(Images::LayoutPtr layout, ChunkKey chunk, Version at,
   if (response.masked()) {
     image = ChunkCells::FromMasked(cells, layout->BoxOf(chunk).cell_count(), layout->cell_bytes());
   } else if (response.packed()) {
-    image = ChunkCells::FromPacked(cells, *layout);
+    image = PackedCells::Parse(cells, *layout);
   } else if (cells.empty() || std::ssize(cells) == layout->chunk_bytes()) {
     image = cells;
   }

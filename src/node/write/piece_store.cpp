@@ -496,6 +496,13 @@ Task<Result<Bytes>> PieceStore::ReadFromDisk(PieceKey key) {
   }
 }
 
+Bytes PieceStore::AsItCame(const PieceKey& key, std::int64_t size_bytes) const {
+  const auto piece = held_.find(key);
+  const bool has_it = piece != held_.end() && piece->second.in_memory &&
+                      piece->second.slot.size_bytes == size_bytes;
+  return has_it ? piece->second.in_memory->cells : Bytes();
+}
+
 bool PieceStore::IsInMemory(const PieceKey& key) const {
   const auto piece = held_.find(key);
   return piece != held_.end() && piece->second.in_memory != nullptr;

@@ -56,6 +56,8 @@ class PieceStore {
   // tried again until a sound copy replaces it.
   Task<Result<Bytes>> Read(PieceKey key);
   Task<Result<Bytes>> ReadFromDisk(PieceKey key);  // Even if it is in memory too.
+  // For `Decompress`. Empty unless the piece is in memory, and has that size.
+  Bytes AsItCame(const PieceKey& key, std::int64_t size_bytes) const;
   bool IsInMemory(const PieceKey& key) const;
   void ForgetCells(const PieceKey& key);
   // Zero if it lacks the piece.

@@ -209,8 +209,7 @@ Status VerifyBlock(const Bytes& block, std::uint64_t seal) {
 Result<ChunkCells> DecodeImage(const Layout& layout, const Bytes& block, std::uint64_t seal) {
   if (block.size() >= sizeof(Header) && RecordAt<Header>(block.span()).codec == kPacked) {
     UPWELL_TRY(CheckedHeaderOf(block, layout.chunk_bytes(), seal));
-    auto packed = PackedCells::Parse(PayloadOf(block), layout.chunk_bytes());
-    if (packed && packed->cell_bytes() == layout.cell_bytes())
+    if (auto packed = PackedCells::Parse(PayloadOf(block), layout))
       return ChunkCells::ToKeep(*std::move(packed));
   }
   UPWELL_LET(plain, DecodeBlock(block, layout.chunk_bytes(), seal));
