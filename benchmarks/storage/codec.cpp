@@ -19,17 +19,25 @@ void MeasureCodecs(const Options& options) {
   const auto pass_bytes = static_cast<std::int64_t>(TotalSize(chunks));
   const std::int64_t passes = 1 + (options.total_bytes / pass_bytes);
 
-  for (const auto& [name, codec] :
-       {std::pair("none", Codec::kNone), {"lz4", Codec::kLz4}, {"zstd", Codec::kZstd}}) {
+  for (const auto& [name, codec] : {std::pair("none", Codec::kNone),
+                                    {"lz4", Codec::kLz4},
+                                    {"zstd", Codec::kZstd},
+                                    {"packed", Codec::kZstd}}) {
+    const Layout layout{.rank = 1,
+                        .chunk_shape = {options.block_bytes / 4},
+                        .fill_value = "fill",
+                        .codec = codec,
+                        .packs = name == std::string_view("packed")};
     std::vector<Bytes> blocks(chunks.size());
     const Stopwatch encoding;
     for (std::size_t i = 0; i < passes * chunks.size(); ++i) {
-      blocks[i % chunks.size()] = EncodeBlock(chunks[i % chunks.size()], codec, sizeof(float), 0);
+      blocks[i % chunks.size()] = EncodeImage(layout, {}, {}, chunks[i % chunks.size()]);
     }
     const double encode_rate = encoding.MiBPerSecond(passes * pass_bytes);
     const Stopwatch decoding;
     for (std::size_t i = 0; i < passes * chunks.size(); ++i) {
-      const Bytes decoded = Must(DecodeBlock(blocks[i % chunks.size()], options.block_bytes, 0));
+      const Bytes decoded =
+          Must(DecodeBlock(blocks[i % chunks.size()], options.block_bytes, ImageSeal({}, {})));
       UPWELL_CHECK(i >= chunks.size() || decoded.text() == chunks[i].text());
     }
     fmt::print(
