@@ -95,7 +95,7 @@ constexpr auto kOrders = [] {
   for (unsigned bits = 0; bits < 256; ++bits) {
     for (unsigned i = 0, rank = 0; i < 8; rank += bits >> i++ & 1) {
       orders.ranks[bits][i] = rank;
-      orders.places[bits][rank] = i;
+      if ((bits >> i & 1) != 0) orders.places[bits][rank] = i;
     }
   }
   return orders;
