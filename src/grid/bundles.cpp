@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <vector>
 
 #include "grid/land.h"
 
@@ -453,7 +454,7 @@ struct Coder {
   static constexpr BundleCoder kCalls{Pack, Scan, Unpack, Expand};
 };
 
-const BundleCoder* CoderFor(std::int64_t cell_bytes) {
+[[maybe_unused]] const BundleCoder* CoderFor(std::int64_t cell_bytes) {
   return WithCell(cell_bytes, []<typename Cell>(Cell) { return &Coder<Cell>::kCalls; });
 }
 
@@ -463,12 +464,41 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace upwell {
+namespace {
 
-HWY_EXPORT(CoderFor);
+using CoderSource = const BundleCoder* (*)(std::int64_t);
+
+// The widest first. Highway's own choice needs its shared library, which in conda-forge's build
+// needs a newer libgcc than the wheel may.
+std::vector<CoderSource> UsableCoders() {
+  std::vector<CoderSource> usable;
+#if HWY_ARCH_X86
+  if (__builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512bw") &&
+      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512cd"))
+    usable.push_back(HWY_CHOOSE_AVX3(CoderFor));
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2") &&
+      __builtin_cpu_supports("fma"))
+    usable.push_back(HWY_CHOOSE_AVX2(CoderFor));
+  if (__builtin_cpu_supports("sse4.2") && __builtin_cpu_supports("popcnt"))
+    usable.push_back(HWY_CHOOSE_SSE4(CoderFor));
+#endif
+  usable.push_back(&HWY_STATIC_DISPATCH(CoderFor));
+  std::erase(usable, nullptr);  // Those that were not compiled.
+  return usable;
+}
+
+std::size_t vector_set_in_use = 0;
+
+}  // namespace
 
 const BundleCoder& BundleCoder::For(std::int64_t cell_bytes) {
-  return *HWY_DYNAMIC_DISPATCH(CoderFor)(cell_bytes);
+  // Never destroyed, since other threads may read while the process exits.
+  static const auto& usable = *new auto(UsableCoders());
+  return *usable[vector_set_in_use](cell_bytes);
 }
+
+std::size_t BundleCoder::VectorSets() { return UsableCoders().size(); }
+void BundleCoder::UseVectorSet(std::size_t number) { vector_set_in_use = number; }
 
 }  // namespace upwell
 #endif

@@ -22,6 +22,10 @@ struct alignas(64) BundleRoom : std::array<std::byte, kBundleRoomBytes> {};
 struct BundleCoder {
   // Requires `HasIntegerSize`.
   static const BundleCoder& For(std::int64_t cell_bytes);
+  // For tests: the sets of vector instructions that this processor has, of which number 0 is the
+  // widest. Not thread-safe.
+  static std::size_t VectorSets();
+  static void UseVectorSet(std::size_t number);
 
   struct Parts {
     std::uint16_t size_bytes = 0;  // Zero if the bundle is malformed, or passes the limit.

@@ -1,6 +1,5 @@
 // Parses and unpacks arbitrary bundles, and round-trips arbitrary cells.
 #include <fuzzer/FuzzedDataProvider.h>
-#include <hwy/targets.h>
 
 #include "base/check.h"
 #include "grid/chunk_cells.h"
@@ -8,9 +7,8 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace upwell;
-  static const std::vector<std::int64_t> targets = hwy::SupportedAndGeneratedTargets();
   FuzzedDataProvider input(data, size);
-  hwy::SetSupportedTargetsForTest(targets[input.ConsumeIntegral<std::uint8_t>() % targets.size()]);
+  BundleCoder::UseVectorSet(input.ConsumeIntegral<std::uint8_t>() % BundleCoder::VectorSets());
   const std::int64_t cell_bytes = 1 << input.ConsumeIntegralInRange(0, 3);
   const auto cell_count = input.ConsumeIntegralInRange<std::uint64_t>(1, 4 * kBundleCells);
   const Bytes bytes = Bytes::Copy(input.ConsumeRemainingBytesAsString());

@@ -3,7 +3,6 @@
 
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
-#include <hwy/targets.h>
 
 #include <cstring>
 #include <random>
@@ -43,12 +42,11 @@ Bytes RandomWalk(std::mt19937_64& random, std::int64_t cell_bytes) {
 
 template <typename Check>
 void WithEachInstructionSet(Check check) {
-  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
-    SCOPED_TRACE(hwy::TargetName(target));
-    hwy::SetSupportedTargetsForTest(target);
+  for (std::size_t set = BundleCoder::VectorSets(); set-- > 0;) {
+    SCOPED_TRACE(set);
+    BundleCoder::UseVectorSet(set);
     check();
   }
-  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(PackedCells, GiveBackEveryBitFromTheSameBytesOnEveryProcessor) {
