@@ -101,7 +101,7 @@ For one of 8 x 170 x 160, the client spent 790 to 1,090 in place of 630 to 690. 
 
 - The first sample let through cells that saved a sixteenth. Uniform floats then cost a whole pass of 0.22 ns a byte, for nothing.
 - Highway's `Compress` took 0.78 to 1.4 with GCC. A table of our own takes a third of that or less. Its unused lanes first pointed outside the vector, which only the sanitized build noticed.
-- Highway's own dispatch needs its shared library. Every build of it from 1.1 on in conda-forge needs GCC 12's libgcc, so the wheel was refused. `bundles.cpp` now asks the compiler what the processor has.
+- Highway's own dispatch needs its shared library. conda-forge's builds of 1.1 to 1.4 need GCC 12's libgcc, so the wheel was refused. `bundles.cpp` now asks the compiler what the processor has.
 
 ## What is left
 
