@@ -1,7 +1,9 @@
 """The reference workloads, which docs/workloads.md describes."""
 
 import itertools
+import math
 import random
+import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -232,7 +234,65 @@ def scattered(b: Builder) -> Line:
     return b.header("scattered", "disk", 5_000, BY_REGION)
 
 
+def ensemble(b: Builder) -> Line:
+    """Staggered members outrun the archive. Products cut across all members of each whole step."""
+    e, rng = b.size.ensemble, b.rng
+    if e is None:
+        sys.exit("ensemble has the sizes small, real and full")
+    steps, whole = range(e.steps // 2, e.steps // 2 + e.steps), [0, e.side]
+    lag_ms = e.steps // 3 * e.every_ms  # Of the last member behind the first.
+    end_ms = lag_ms + (e.steps + 1) * e.every_ms
+
+    def box(members: list[int], t: int, field: int, lat: list[int], lon: list[int]) -> Box:
+        return [members, [t, t + 1], [field, field + 1], lat, lon]
+
+    for member in range(e.members):
+        start_ms = rng.uniform(0, lag_ms)
+        for field in range(e.writers):
+            first_ms = round(start_ms + e.every_ms * field / e.writers)
+            ops = [
+                {"write": box([member, member + 1], t, field, whole, whole),
+                 "at_ms": first_ms + i * e.every_ms}
+                for i, t in enumerate(steps)
+            ]  # fmt: skip
+            b.add("rank", 0, ops)
+
+    widths, count = (e.side // 12, e.side // 3), 4 * e.writers
+    places = [
+        (rng.randrange(e.writers), b.span(e.side, *widths), b.span(e.side, *widths))
+        for _ in range(count)
+    ]
+    popularity = [1 / (i + 1) ** 0.8 for i in range(count)]
+    for _ in range(e.products):
+        wanted, ops = rng.choices(places, popularity, k=rng.randint(1, 4)), []
+        for t in steps:
+            ops.append({"await_step": t})
+            ops += [
+                {"read": box([0, e.members], t, *place),
+                 "think_ms": round(b.size.think_ms * rng.uniform(0.5, 3))}
+                for place in wanted
+            ]  # fmt: skip
+        b.add("product", 0, ops)
+
+    def draw() -> tuple[str, list[Box]]:
+        members = b.span(e.members, 1, e.members // 5)
+        wanted = rng.choices(places, popularity, k=4)
+        return "sweep", [box(members, t, *place) for place in wanted for t in range(steps.start)]
+
+    b.keep_busy(e.sweeps, lag_ms, end_ms, draw)
+    step_mib = e.members * e.writers * e.side**2 * 4 / 2**20
+    line = b.header("ensemble", "disk", lag_ms + 2 * e.every_ms, ["member", "field"])
+    line["array"] |= {"dims": ["member", "time", "field", "lat", "lon"],
+                      "shape": [e.members, steps.stop, e.writers, e.side, e.side],
+                      "chunks": [1, 1, 1, e.side, e.side]}  # fmt: skip
+    # The archive drains half of what is written, and the journals hold the rest.
+    line["cluster"] |= {"memory_mib": e.memory_mib,
+                        "disk_mib": max(64, round(2.4 * steps.stop * step_mib / b.size.nodes)),
+                        "archive_mib_s": math.ceil(step_mib * 500 / e.every_ms)}  # fmt: skip
+    return line | {"preloaded_steps": steps.start}
+
+
 WORKLOADS = {
     f.__name__.replace("_", "-"): f
-    for f in (forecast, cold, thrash, newest, newest_by_time, rush, scattered)
+    for f in (forecast, cold, thrash, newest, newest_by_time, rush, scattered, ensemble)
 }

@@ -7,6 +7,20 @@ VARIABLES, DEPTHS = 4, 8
 
 
 @dataclass(frozen=True)
+class Ensemble:
+    """An ensemble forecast, which has an array and caps of its own. A field is one chunk."""
+
+    members: int
+    writers: int  # For each member. Each writes one field of every step.
+    side: int  # A field is this many cells square.
+    products: int
+    sweeps: int
+    steps: int  # New ones. Half as many exist before the run.
+    every_ms: int
+    memory_mib: int
+
+
+@dataclass(frozen=True)
 class Size:
     """A scaled-down Brinewater. Like the real one, its array is about three times its memory."""
 
@@ -22,6 +36,7 @@ class Size:
     tile: int = 64  # A chunk's side. Regions grow with it.
     forecast_ms: int = 90_000
     on_disk: bool = False  # Whether the disks hold the whole array, as Brinewater's do.
+    ensemble: Ensemble | None = None
 
     @property
     def chunks(self) -> list[int]:
@@ -54,12 +69,15 @@ def demo(cores: int) -> Size:
 
 SIZES = {
     "demo": demo(len(os.sched_getaffinity(0))),
-    "small": Size(8, 256, 200, 256, 512, 384, 192, (16, 24), 80),
-    "full": Size(64, 64, 400, 512, 1024, 192, 1500, (50, 60), 250),
+    "small": Size(8, 256, 200, 256, 512, 384, 192, (16, 24), 80,
+                  ensemble=Ensemble(100, 24, 72, 180, 24, 18, 2_500, 40)),
+    "full": Size(64, 64, 400, 512, 1024, 192, 1500, (50, 60), 250,
+                 ensemble=Ensemble(155, 48, 32, 2_640, 240, 10, 20_000, 32)),
     # Chunks of 2 MiB, as Brinewater's are.
-    "real": Size(8, 512, 400, 512, 1024, 192, 96, (16, 24), 320, tile=256),
+    "real": Size(8, 512, 400, 512, 1024, 192, 96, (16, 24), 320, tile=256,
+                 ensemble=Ensemble(16, 10, 512, 90, 12, 15, 3_000, 112)),
     "huge": Size(256, 64, 800, 512, 1024, 192, 6000, (100, 120), 1000),
     # For separate machines: Brinewater's counts and its chunks together, and an eighth of that.
     "brinewater": Size(64, 512, 1600, 2048, 2048, 192, 1500, (50, 60), 2000, 256, 150_000, True),
     "eighth": Size(8, 512, 200, 512, 1024, 192, 188, (15, 25), 1000, 256, 150_000, True),
-}
+}  # fmt: skip
