@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "forecast/read_regions.h"
 #include "forecast/registry.h"
 #include "forecast/tier.h"
 
@@ -28,6 +29,7 @@ struct ChunkGroup : Registry<ChunkGroup>::Entry {
   // For a tile: how many steps were written since a reader came for a fresh one, and the latest.
   std::uint32_t unread_steps = 0;
   std::uint32_t written_step = UINT32_MAX;
+  ReadRegions regions;  // Also for a tile.
 };
 
 // One stream's expected use of a chunk. See streams.h.
@@ -37,6 +39,11 @@ struct ClaimLink
 
 struct Chunk : Registry<Chunk>::Entry {
   bool In(Tier cache) const { return slot[cache] >= 0; }
+  // Whether the cache has all that the tile's readers want of it.
+  bool IsReadyIn(Tier cache) const {
+    return In(cache) && (cache == Tier::kDisk || excerpt_serial == 0 ||
+                         excerpt_serial == tile->regions.serial());
+  }
   bool cached() const { return In(Tier::kMemory) || In(Tier::kDisk); }
   bool visited() const { return heat.as_of > 0; }
   bool claimed() const { return !claims.empty(); }
@@ -51,6 +58,8 @@ struct Chunk : Registry<Chunk>::Entry {
   PerCache<std::int32_t> slot{-1, -1};    // Its place among each cache's residents.
   PerCache<std::int8_t> visits_to_prove;  // Until one comes after the visit that it was loaded for.
   PerCache<bool> held;                    // Loaded there for a read that has yet to come.
+  std::uint16_t excerpt_serial = 0;       // Of the regions that memory has, unless it has all.
+  float excerpt_share = 1;                // Of the whole image's room.
   bool fresh = false;                     // Written, and not read since.
   bool loading = false;
   bool guessed = false;      // Asked of the archive on a guess, and not read since.
@@ -65,6 +74,7 @@ class ChunkTable {
   Ref<Chunk> Get(const ChunkKey& key);
   Ref<Chunk> Get(const ChunkKey& key, const std::shared_ptr<const Layout>& layout);
   Chunk* Find(const ChunkKey& key) { return chunks_.Find(key); }
+  ChunkGroup* FindTile(const ChunkKey& key) { return tiles_.Find(TileOf(key)); }
   void Remember(const Ref<Chunk>& chunk);
 
   // Both may be repeated.

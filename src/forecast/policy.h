@@ -11,6 +11,7 @@
 #include "base/requester.h"
 #include "base/time.h"
 #include "forecast/tier.h"
+#include "grid/excerpt.h"
 #include "grid/layout.h"
 #include "upwell/array_spec.h"
 
@@ -56,6 +57,8 @@ class Policy {
   // The chunks of one request come with the same `now`.
   void OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey& chunk, Asker asker,
               MonotonicTime now);
+  // Which cells a read wanted of its chunk.
+  void OnCut(const Layout& layout, const Cut& cut);
   // A commit touched a chunk that this node owns.
   void OnWritten(const std::shared_ptr<const Layout>& layout, const ChunkKey& chunk,
                  MonotonicTime now);
@@ -65,6 +68,12 @@ class Policy {
   // A cached copy came or went, in memory or on disk. Storing it again replaces it.
   void OnStored(const ChunkKey& chunk, Tier tier, MonotonicTime now);
   void OnDropped(const ChunkKey& chunk, Tier tier);
+
+  // The regions to keep of the chunk while memory is short. Null if it should stay whole.
+  std::shared_ptr<const Regions> RegionsToKeep(const ChunkKey& chunk) const;
+  // Follows `OnStored` if memory has only those, in that share of the whole image's room.
+  void OnExcerpted(const ChunkKey& chunk, const std::shared_ptr<const Regions>& regions,
+                   float share);
 
   // The cached copy to drop next, if the tier has any.
   std::optional<ChunkKey> Victim(Tier tier, MonotonicTime now);

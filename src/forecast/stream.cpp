@@ -61,7 +61,7 @@ ReaderStream* ReaderStream::TakeAnnounced(Chunk& chunk, MonotonicTime now) {
     if (!stream.listed()) continue;
     link.unlink();
     stream.heard_ = now;
-    stream.forecast_.evidence += chunk.In(Tier::kMemory) ? 0 : 1;
+    stream.forecast_.evidence += chunk.IsReadyIn(Tier::kMemory) ? 0 : 1;
     std::int64_t& next = ++stream.forecast_.next;
     for (; !stream.claims_.empty(); stream.ReleaseFirst()) {
       const Claim& first = stream.claims_.front();
@@ -119,8 +119,8 @@ MonotonicTime ReaderStream::RequestLoads(Loads& loads, MonotonicTime now) {
   const auto is_time = [&](const Claim& claim, Duration lead) {
     // To be a lead too early saves timers. But a chunk from the disk would displace another for
     // longer, and a loop loads more by the part of a lap that its chunks wait in memory.
-    const bool on_disk =
-        lead == reach_.disk_lead && claim.chunk->In(Tier::kDisk) && !claim.chunk->In(Tier::kMemory);
+    const bool on_disk = lead == reach_.disk_lead && claim.chunk->In(Tier::kDisk) &&
+                         !claim.chunk->IsReadyIn(Tier::kMemory);
     const MonotonicTime horizon = std::min(contact_, now + (on_disk ? lead : reach_.archive_lead));
     const MonotonicTime start = heard_ + forecast_.pace.Earliest(ReadsUntilAsked(claim)) - lead;
     if (start > horizon && start <= contact_) wake = std::min(wake, start);
@@ -133,7 +133,7 @@ MonotonicTime ReaderStream::RequestLoads(Loads& loads, MonotonicTime now) {
   const Loads::Wanter wanter{id_, requester_, !declared, declared || forecast_.pace.known()};
   held_up_ = false;
   const auto want = [&](const Claim& claim, Tier to) {
-    if (!claim.is_linked() || claim.chunk->In(Tier::kMemory)) return true;
+    if (!claim.is_linked() || claim.chunk->IsReadyIn(Tier::kMemory)) return true;
     held_up_ = loads.CountOf(id_) >= reach_.loads * (listed() ? kReadersPerList : 1);
     return !held_up_ && loads.Want(claim.chunk, to, Expected(claim), wanter);
   };

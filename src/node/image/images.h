@@ -29,6 +29,8 @@ class Images {
 
   // The image, if it is in memory. Valid until the next suspension.
   const Image* Peek(const Layout& layout, const ChunkKey& chunk, Version at) const;
+  // The same, but it may be an excerpt, which is good for that cut alone.
+  const Image* Peek(const Layout& layout, const Cut& cut, Version at) const;
 
   // Concurrent calls share one load. It waits for memory from `use` and for its turn at the
   // archive, and leaves the image in the cache; without a `use` it does none of these.
@@ -49,7 +51,8 @@ class Images {
   Task<bool> IsNear(LayoutPtr layout, ChunkKey chunk);
 
   // Caches an image that was the chunk's newest at `at`, if no commit since can have been missed.
-  void Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at, bool prefetched);
+  void Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at, bool prefetched,
+            Excerpt excerpt = {});
 
   // See `Prefetcher::Loader`.
   Task<std::optional<Tier>> Prefetch(
@@ -83,6 +86,8 @@ class Images {
     Semaphore::Permit memory;
   };
 
+  const Image* IfAt(ShardId shard, const ChunkKey& chunk, const Image* image, Version at) const;
+  Task<Excerpt> ExcerptToKeep(const Recipe& recipe, ChunkCells cells);
   Task<Result<Loaded>> LoadShared(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use,
                                   Room room);
   Task<Room> AwaitRoom(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use, Room room);
@@ -96,6 +101,7 @@ class Images {
 
   const LogView& log_;
   const NodeOptions& options_;
+  Runtime& runtime_;
   Barriers& barriers_;
   TierManager& tiers_;
   SourceTier& sources_;

@@ -104,6 +104,7 @@ Task<Status> Inspector::Load(const ArrayEntry& array, ChunkKey chunk, Tier tier)
   const Moment now = {log_.state().version};
   Status status;
   if (tier == Tier::kMemory) {
+    tiers_.policy().OnCut(*array.layout, {chunk, array.layout->BoxOf(chunk)});
     status = (co_await images_.Load(array.layout, chunk, now, MemoryUse::kPrefetch)).status();
   } else if (!co_await images_.Prefetch({array.layout, chunk, tier}) &&
              !co_await IsWarm(array, chunk, tier)) {

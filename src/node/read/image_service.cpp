@@ -34,6 +34,13 @@ void ImageService::Learn(Images::LayoutPtr layout, std::vector<ChunkKey> chunks,
   learning_.Spawn(LearnSoon(std::move(layout), std::move(chunks), reader, std::move(hint)));
 }
 
+void ImageService::LearnRegions(const ReadPlan& plan) {
+  const Layout& layout = *plan.layout;
+  for (const Cut& cut : plan.selected.cuts)
+    tiers_.policy().OnCut(layout,
+                          plan.outputs.empty() ? cut : Cut{cut.chunk, layout.BoxOf(cut.chunk)});
+}
+
 Task<> ImageService::LearnSoon(Images::LayoutPtr layout, std::vector<ChunkKey> chunks,
                                ReaderId reader, std::string hint) {
   co_await Yield();

@@ -38,6 +38,7 @@ class ImageService {
   // Tells the policy of a read, once its answer is on its way.
   void Learn(Images::LayoutPtr layout, std::vector<ChunkKey> chunks, ReaderId reader,
              std::string hint);
+  void LearnRegions(const ReadPlan& plan);
   bool CanSkipLearning(ReaderId reader) const { return prefetcher_.CanSkip(reader); }
 
   Answered<HintMethod> Hint(const pb::HintRequest& request);

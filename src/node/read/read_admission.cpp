@@ -15,6 +15,11 @@ constexpr Duration kTroubleLasts = 5s;
 
 }  // namespace
 
+const Image* PeekCut(const Images& images, const ReadPlan& plan, const Cut& cut) {
+  return plan.outputs.empty() ? images.Peek(*plan.layout, cut, plan.moment.at)
+                              : images.Peek(*plan.layout, cut.chunk, plan.moment.at);
+}
+
 void ReadAdmission::Ticket::NoteLoaded(std::size_t chunk) {
   if (archive_bytes_.empty()) turn_.GiveBack(chunk_bytes_);
   if (!IsCold(chunk)) return;
@@ -33,13 +38,11 @@ Task<Semaphore::Permit> ReadAdmission::AwaitPlanning(const pb::ReadRequest& requ
   co_return permit;
 }
 
-Task<std::shared_ptr<ReadAdmission::Ticket>> ReadAdmission::Admit(const Images::LayoutPtr& layout,
-                                                                  std::span<const ChunkKey> chunks,
-                                                                  Moment moment,
+Task<std::shared_ptr<ReadAdmission::Ticket>> ReadAdmission::Admit(const ReadPlan& plan,
                                                                   std::int64_t answer_bytes,
                                                                   MonotonicTime deadline) {
   auto ticket = std::make_shared<Ticket>();
-  co_await FindCold(layout, chunks, moment, *ticket);
+  co_await FindCold(plan, *ticket);
   const bool guess = CurrentRequester().guess;
   MonotonicTime begin_by = guess ? Now() + kLongestGuessWait : deadline;
   if (ticket->bytes_left_ == 0) {
@@ -53,8 +56,9 @@ Task<std::shared_ptr<ReadAdmission::Ticket>> ReadAdmission::Admit(const Images::
     co_await BeginWarm(answer_bytes, *ticket);
     co_return ticket;
   }
-  for (std::size_t i = 0; guess && i < chunks.size(); ++i) {
-    if (ticket->IsCold(i) && !tiers_.policy().MayLoadForGuess(chunks[i], CurrentRequester().rank))
+  for (std::size_t i = 0; guess && i < plan.selected.cuts.size(); ++i) {
+    if (ticket->IsCold(i) &&
+        !tiers_.policy().MayLoadForGuess(plan.selected.cuts[i].chunk, CurrentRequester().rank))
       co_return nullptr;
   }
   if (!guess && deadline != kNever) {
@@ -69,21 +73,21 @@ Task<std::shared_ptr<ReadAdmission::Ticket>> ReadAdmission::Admit(const Images::
   co_return nullptr;
 }
 
-Task<> ReadAdmission::FindCold(const Images::LayoutPtr& layout, std::span<const ChunkKey> chunks,
-                               Moment moment, Ticket& ticket) {
+Task<> ReadAdmission::FindCold(const ReadPlan& plan, Ticket& ticket) {
   std::vector<std::size_t> misses;
-  for (std::size_t i = 0; i < chunks.size(); ++i) {
-    if (images_.Peek(*layout, chunks[i], moment.at) == nullptr) misses.push_back(i);
+  for (std::size_t i = 0; i < plan.selected.cuts.size(); ++i) {
+    if (PeekCut(images_, plan, plan.selected.cuts[i]) == nullptr) misses.push_back(i);
   }
   if (misses.empty()) co_return;
-  ticket.chunk_bytes_ = layout->chunk_bytes();
+  ticket.chunk_bytes_ = plan.layout->chunk_bytes();
   ticket.missing_chunks_ = std::ssize(misses);
   std::ignore = co_await ForEach(misses.size(), kLookupsAtOnce, [&](std::size_t i) -> Task<Status> {
     // What has failed here fails again in the load, which says why.
-    UPWELL_CO_LET(remote, co_await images_.FindRemote(layout, chunks[misses[i]], moment));
+    UPWELL_CO_LET(remote, co_await images_.FindRemote(
+                              plan.layout, plan.selected.cuts[misses[i]].chunk, plan.moment));
     if (remote.bytes == 0) co_return Status();
     ticket.scheduler_ = remote.scheduler;
-    ticket.archive_bytes_.resize(chunks.size());
+    ticket.archive_bytes_.resize(plan.selected.cuts.size());
     ticket.bytes_left_ += ticket.archive_bytes_[misses[i]] = LoadScheduler::CostOf(remote.bytes);
     co_return Status();
   });

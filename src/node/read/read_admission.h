@@ -6,9 +6,13 @@
 #include "base/counters.h"
 #include "base/limits.h"
 #include "node/image/images.h"
+#include "node/read/read_plan.h"
 #include "wire/messages.pb.h"
 
 namespace upwell {
+
+// What memory has for that cut of the plan, or null. Reductions and points take whole images.
+const Image* PeekCut(const Images& images, const ReadPlan& plan, const Cut& cut);
 
 // A read that needs the archive is cold. It first waits for its turn, holding nothing, and then
 // takes its memory from a share that only cold reads use. Each user has only a few begun at once,
@@ -48,16 +52,14 @@ class ReadAdmission {
 
   // Gives null if the read should be refused, since it could not be answered by the deadline, or
   // is a guess that would have to wait.
-  Task<std::shared_ptr<Ticket>> Admit(const Images::LayoutPtr& layout,
-                                      std::span<const ChunkKey> chunks, Moment moment,
-                                      std::int64_t answer_bytes, MonotonicTime deadline);
+  Task<std::shared_ptr<Ticket>> Admit(const ReadPlan& plan, std::int64_t answer_bytes,
+                                      MonotonicTime deadline);
 
   // Why reads have lately been refused, if any have.
   Status trouble() const;
 
  private:
-  Task<> FindCold(const Images::LayoutPtr& layout, std::span<const ChunkKey> chunks, Moment moment,
-                  Ticket& ticket);
+  Task<> FindCold(const ReadPlan& plan, Ticket& ticket);
   Task<bool> BeginWarm(std::int64_t answer_bytes, Ticket& ticket);
   Task<bool> BeginCold(std::int64_t answer_bytes, Ticket& ticket);
 

@@ -181,8 +181,7 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
   std::vector<ChunkKey> chunks(plan.selected.cuts.size());
   std::ranges::transform(plan.selected.cuts, chunks.begin(), &Cut::chunk);
   const auto ticket =
-      co_await admission_.Admit(plan.layout, chunks, plan.moment,
-                                plan.selected.bytes + WaitingBytes(images_, plan), deadline);
+      co_await admission_.Admit(plan, plan.selected.bytes + WaitingBytes(images_, plan), deadline);
   if (!ticket) {
     answer.message.set_busy(true);
     co_return Status();
@@ -192,7 +191,7 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
   std::vector<std::size_t> misses;
   bool all_read_before = true;
   for (std::size_t i = 0; i < chunks.size(); ++i) {
-    if (const Image* image = images_.Peek(*plan.layout, chunks[i], plan.moment.at)) {
+    if (const Image* image = PeekCut(images_, plan, plan.selected.cuts[i])) {
       cutter.Take(i, *image);
       all_read_before &= memory_.NoteRead(chunks[i]);
     } else {
@@ -204,6 +203,7 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
                          memory_.used_bytes() > options_.memory_bytes / 2;
   const ReaderId reader{request.reader()};
   const bool is_routine = misses.empty() && all_read_before && service_.CanSkipLearning(reader);
+  if (!passes_by) service_.LearnRegions(plan);
   if (!passes_by && !is_routine)
     service_.Learn(plan.layout, std::move(chunks), reader, request.hint());
   if (misses.empty()) answer.late = cutter.CopyLate();

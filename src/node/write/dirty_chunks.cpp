@@ -152,7 +152,8 @@ void DirtyChunks::SweepSome(Shard& shard) {
   for (std::size_t visits = 0; entry != shard.table.end() && visits < memory_.visits_per_turn();
        ++visits) {
     auto& [chunk, pieces] = *entry;
-    if (IsOvertaken(memory_.Find(chunk), pieces, shard.archived_through)) memory_.Drop(chunk);
+    if (IsOvertaken(memory_.FindPart(chunk, nullptr), pieces, shard.archived_through))
+      memory_.Drop(chunk);
     const auto kept =
         std::ranges::upper_bound(pieces, shard.archived_through, {}, &DirtyPiece::version);
     for (auto piece = pieces.begin(); piece != kept; ++piece) shard.bytes -= piece->BytesIn(chunk);
@@ -172,7 +173,16 @@ bool DirtyChunks::IsWhole(const Layout& layout, const ChunkKey& chunk) const {
 }
 
 const Image* DirtyChunks::CachedImage(ShardId shard, const ChunkKey& chunk) const {
-  const Image* image = memory_.Find(chunk);
+  return UnlessOvertaken(shard, chunk, memory_.Find(chunk));
+}
+
+const Image* DirtyChunks::CachedPart(ShardId shard, const ChunkKey& chunk,
+                                     const Box* region) const {
+  return UnlessOvertaken(shard, chunk, memory_.FindPart(chunk, region));
+}
+
+const Image* DirtyChunks::UnlessOvertaken(ShardId shard, const ChunkKey& chunk,
+                                          const Image* image) const {
   if (image == nullptr || sweeping_.size() == 0) return image;
   const auto held = shards_.find(shard);
   if (held == shards_.end()) return image;

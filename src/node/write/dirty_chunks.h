@@ -65,6 +65,8 @@ class DirtyChunks {
   bool IsWhole(const Layout& layout, const ChunkKey& chunk) const;
   // The chunk's image in memory, unless it lacks a commit that `Between` no longer gives.
   const Image* CachedImage(ShardId shard, const ChunkKey& chunk) const;
+  // The same for `MemoryCache::FindPart`.
+  const Image* CachedPart(ShardId shard, const ChunkKey& chunk, const Box* region) const;
   // Visits the shard's chunks in order, and lets other tasks run in between. Fails with kWrongNode
   // if it finds this node without a seat there.
   using Visit = std::function<void(const ChunkKey&, std::span<const DirtyPiece>)>;
@@ -84,6 +86,7 @@ class DirtyChunks {
   };
 
   void Add(const CommittedWrite& write, std::optional<ShardId> only);
+  const Image* UnlessOvertaken(ShardId shard, const ChunkKey& chunk, const Image* image) const;
   Task<> Sweep();
   void SweepSome(Shard& shard);
 

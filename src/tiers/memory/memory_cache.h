@@ -23,6 +23,11 @@ struct Image {
   Version version{};
 };
 
+struct Excerpt {
+  ChunkCells cells;
+  std::shared_ptr<const Regions> regions;  // Null if there is none.
+};
+
 // Each use has a share of the cap to itself, so that none can starve or deadlock another.
 enum class MemoryUse : std::uint8_t {
   kInbound,      // Pieces on their way to the journal.
@@ -61,8 +66,14 @@ class MemoryCache {
 
   // Valid until the next call that changes the cache.
   const Image* Find(const ChunkKey& chunk) const;
-  // Replaces an older image, and never a newer one.
-  void Keep(const ChunkKey& chunk, Image image, bool prefetched);
+  // Also gives an image of which only some regions were kept, if one of those has this region. Its
+  // other cells are wrong. Without a region, it is good only for its version.
+  const Image* FindPart(const ChunkKey& chunk, const Box* region) const;
+  // Replaces an older image or an excerpt of this one, and never a newer one. Given an `excerpt`
+  // of the image, it keeps only that.
+  void Keep(const ChunkKey& chunk, Image image, bool prefetched, Excerpt excerpt = {});
+  // Whether images displace each other, or are about to.
+  bool is_short() const { return used_bytes() > footprint_.limit_bytes() / 4 * 3; }
   // Gives whether the image had been read before.
   bool NoteRead(const ChunkKey& chunk);
   void Drop(const ChunkKey& chunk);
@@ -81,7 +92,8 @@ class MemoryCache {
  private:
   struct Entry {
     Image image;
-    std::uint64_t bans_passed = 0;  // How many had been made when it was stored.
+    std::shared_ptr<const Regions> regions = {};  // Null if the image is whole.
+    std::uint64_t bans_passed = 0;                // How many had been made when it was stored.
     bool prefetched = false;
     bool read = false;
   };
