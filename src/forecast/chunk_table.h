@@ -29,7 +29,8 @@ struct ChunkGroup : Registry<ChunkGroup>::Entry {
   // For a tile: how many steps were written since a reader came for a fresh one, and the latest.
   std::uint32_t unread_steps = 0;
   std::uint32_t written_step = UINT32_MAX;
-  ReadRegions regions;  // Also for a tile.
+  Duration readers_lag{};  // How long the last fresh one waited, if later steps came meanwhile.
+  ReadRegions regions;
 };
 
 // One stream's expected use of a chunk. See streams.h.
@@ -60,7 +61,8 @@ struct Chunk : Registry<Chunk>::Entry {
   PerCache<bool> held;                    // Loaded there for a read that has yet to come.
   std::uint16_t excerpt_serial = 0;       // Of the regions that memory has, unless it has all.
   float excerpt_share = 1;                // Of the whole image's room.
-  bool fresh = false;                     // Written, and not read since.
+  bool stays_whole = false;
+  bool fresh = false;  // Written, and not read since.
   bool loading = false;
   bool guessed = false;      // Asked of the archive on a guess, and not read since.
   bool speculative = false;  // The same, for no reader.

@@ -37,6 +37,10 @@ class Loads {
   // At most `held_share` of a cache is filled with chunks that wait for their reader.
   Loads(ChunkTable& chunks, PerCache<std::int64_t> capacity_bytes, double held_share);
 
+  void SetMemory(std::int64_t capacity_bytes) {
+    max_held_bytes_.memory = static_cast<std::int64_t>(capacity_bytes * held_share_);
+  }
+
   // Sees to it that the chunk comes into that cache. Gives false if there is no room for it.
   bool Want(const Ref<Chunk>& chunk, Tier to, MonotonicTime due, const Wanter& wanter);
   // Copies it to the disk for no reader. Requires `MaySpeculate`, and a chunk that is not loading.
@@ -72,6 +76,7 @@ class Loads {
   void Earn(const Chunk& chunk, double sizes);
 
   ChunkTable& chunks_;
+  double held_share_;
   PerCache<std::int64_t> max_held_bytes_;
   std::int64_t credit_bytes_ = 0;
   absl::flat_hash_map<ChunkKey, Load> loads_;

@@ -58,12 +58,15 @@ class Policy {
   void OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey& chunk, Asker asker,
               MonotonicTime now);
   // Which cells a read wanted of its chunk.
-  void OnCut(const Layout& layout, const Cut& cut);
+  void OnCut(const Layout& layout, const Cut& cut, bool guess = false);
   // A commit touched a chunk that this node owns.
   void OnWritten(const std::shared_ptr<const Layout>& layout, const ChunkKey& chunk,
                  MonotonicTime now);
   // The node whose shard this one is about to own has the chunk in use.
   void OnInherited(const ChunkKey& chunk, MonotonicTime now);
+
+  // How much of the memory images can have at present. Prefetches keep to their part of that.
+  void SetRoomForImages(std::int64_t bytes);
 
   // A cached copy came or went, in memory or on disk. Storing it again replaces it.
   void OnStored(const ChunkKey& chunk, Tier tier, MonotonicTime now);
@@ -71,9 +74,10 @@ class Policy {
 
   // The regions to keep of the chunk while memory is short. Null if it should stay whole.
   std::shared_ptr<const Regions> RegionsToKeep(const ChunkKey& chunk) const;
-  // Follows `OnStored` if memory has only those, in that share of the whole image's room.
+  // Memory now has only those, in that share of the whole image's room.
   void OnExcerpted(const ChunkKey& chunk, const std::shared_ptr<const Regions>& regions,
                    float share);
+  void OnKeptWhole(const ChunkKey& chunk);  // Its excerpt would save too little.
 
   // The cached copy to drop next, if the tier has any.
   std::optional<ChunkKey> Victim(Tier tier, MonotonicTime now);

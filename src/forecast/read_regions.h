@@ -9,7 +9,8 @@ namespace upwell {
 
 class ReadRegions {
  public:
-  void OnRead(const Layout& layout, const Box& region);
+  // A `guess` is a client's read-ahead, which often tries regions that nobody wants.
+  void OnRead(const Layout& layout, const Box& region, bool guess);
 
   // Null unless they are a small part of a chunk, and reads have kept within them for a while.
   std::shared_ptr<const Regions> Settled() const {
@@ -23,6 +24,7 @@ class ReadRegions {
   std::shared_ptr<const Regions> regions_;
   std::uint16_t serial_ = 1;
   std::uint16_t calm_reads_ = 0;
+  std::uint16_t strays_ = 0;  // Rises with each guess beyond them, and falls with each read within.
   std::uint16_t reads_to_settle_ = 8;
 };
 

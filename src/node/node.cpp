@@ -244,6 +244,13 @@ class Node {
     archiver_.SetWritersWait(reply.writers_wait());
   }
 
+  // What the index takes beyond the process's allowance, a small node's images would lack.
+  std::int64_t IndexCacheBytes() const {
+    const std::int64_t least = options_.limits.least_index_cache_bytes;
+    return std::max(std::clamp(options_.memory_bytes / 16, least / 4, least),
+                    options_.memory_bytes / 100);
+  }
+
   bool OwnsChunk(const Layout& layout, const ChunkKey& chunk) const {
     if (!log_.Owns(layout.ShardOf(chunk))) return false;
     const auto array = log_.state().catalog->Find(chunk.array);
@@ -313,19 +320,18 @@ class Node {
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
   CatalogService catalog_{log_, options_, world_.runtime, barriers_, second_clock_};
 
-  TierManager tiers_{world_.runtime,
-                     world_.disk,
-                     archive_,
-                     options_.process_memory,
-                     {.memory_bytes = options_.memory_bytes,
-                      .disk_bytes = options_.disk_bytes / 8 * 7,
-                      .prefetch = options_.prefetch,
-                      .seed = world_.runtime.Random(),
-                      .owns = std::bind_front(&Node::OwnsChunk, this)},
-                     {.cache_bytes = std::max(options_.limits.least_index_cache_bytes,
-                                              options_.memory_bytes / 100),
-                      .page_rows = options_.limits.index_page_rows},
-                     counters_};
+  TierManager tiers_{
+      world_.runtime,
+      world_.disk,
+      archive_,
+      options_.process_memory,
+      {.memory_bytes = options_.memory_bytes,
+       .disk_bytes = options_.disk_bytes / 8 * 7,
+       .prefetch = options_.prefetch,
+       .seed = world_.runtime.Random(),
+       .owns = std::bind_front(&Node::OwnsChunk, this)},
+      {.cache_bytes = IndexCacheBytes(), .page_rows = options_.limits.index_page_rows},
+      counters_};
   SourceTier source_tier_{
       world_.runtime,
       archive_,

@@ -6,6 +6,7 @@
 
 #include "base/counters.h"
 #include "node/common/options.h"
+#include "node/image/excerpter.h"
 #include "node/image/salvager.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
@@ -51,8 +52,7 @@ class Images {
   Task<bool> IsNear(LayoutPtr layout, ChunkKey chunk);
 
   // Caches an image that was the chunk's newest at `at`, if no commit since can have been missed.
-  void Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at, bool prefetched,
-            Excerpt excerpt = {});
+  void Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at, bool prefetched);
 
   // See `Prefetcher::Loader`.
   Task<std::optional<Tier>> Prefetch(
@@ -87,7 +87,6 @@ class Images {
   };
 
   const Image* IfAt(ShardId shard, const ChunkKey& chunk, const Image* image, Version at) const;
-  Task<Excerpt> ExcerptToKeep(const Recipe& recipe, ChunkCells cells);
   Task<Result<Loaded>> LoadShared(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use,
                                   Room room);
   Task<Room> AwaitRoom(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use, Room room);
@@ -101,7 +100,6 @@ class Images {
 
   const LogView& log_;
   const NodeOptions& options_;
-  Runtime& runtime_;
   Barriers& barriers_;
   TierManager& tiers_;
   SourceTier& sources_;
@@ -109,6 +107,7 @@ class Images {
   Usage& usage_;
   Assembler assembler_;
   Salvager salvager_;
+  Excerpter excerpter_;
   SingleFlight<std::pair<ChunkKey, Version>, Result<Loaded>> builds_;
   std::int64_t& prefetch_bytes_;
   Semaphore rechecks_;

@@ -38,7 +38,8 @@ void ImageService::LearnRegions(const ReadPlan& plan) {
   const Layout& layout = *plan.layout;
   for (const Cut& cut : plan.selected.cuts)
     tiers_.policy().OnCut(layout,
-                          plan.outputs.empty() ? cut : Cut{cut.chunk, layout.BoxOf(cut.chunk)});
+                          plan.outputs.empty() ? cut : Cut{cut.chunk, layout.BoxOf(cut.chunk)},
+                          CurrentRequester().guess);
 }
 
 Task<> ImageService::LearnSoon(Images::LayoutPtr layout, std::vector<ChunkKey> chunks,

@@ -23,11 +23,6 @@ struct Image {
   Version version{};
 };
 
-struct Excerpt {
-  ChunkCells cells;
-  std::shared_ptr<const Regions> regions;  // Null if there is none.
-};
-
 // Each use has a share of the cap to itself, so that none can starve or deadlock another.
 enum class MemoryUse : std::uint8_t {
   kInbound,      // Pieces on their way to the journal.
@@ -69,9 +64,11 @@ class MemoryCache {
   // Also gives an image of which only some regions were kept, if one of those has this region. Its
   // other cells are wrong. Without a region, it is good only for its version.
   const Image* FindPart(const ChunkKey& chunk, const Box* region) const;
-  // Replaces an older image or an excerpt of this one, and never a newer one. Given an `excerpt`
-  // of the image, it keeps only that.
-  void Keep(const ChunkKey& chunk, Image image, bool prefetched, Excerpt excerpt = {});
+  // Replaces an older image or an excerpt of this one, and never a newer one.
+  void Keep(const ChunkKey& chunk, Image image, bool prefetched);
+  // Replaces the whole image of that version, if it is still there, by its excerpt.
+  void KeepOnly(const ChunkKey& chunk, Image excerpt,
+                const std::shared_ptr<const Regions>& regions);
   // Whether images displace each other, or are about to.
   bool is_short() const { return used_bytes() > footprint_.limit_bytes() / 4 * 3; }
   // Gives whether the image had been read before.
@@ -94,7 +91,7 @@ class MemoryCache {
     Image image;
     std::shared_ptr<const Regions> regions = {};  // Null if the image is whole.
     std::uint64_t bans_passed = 0;                // How many had been made when it was stored.
-    bool prefetched = false;
+    std::int64_t prefetched_bytes = 0;
     bool read = false;
   };
 

@@ -217,6 +217,30 @@ TEST(Policy, KeepsFreshStepsOnlyWhereTheyGetRead) {
   EXPECT_LE(kept_unread, 3);
 }
 
+TEST(Policy, WritersThatAreAheadDoNotEvictTheStepThatIsReadNext) {
+  constexpr int kLag = 12;
+  Owner owner(8);
+  int ready = 0;
+  for (int step = 0; step < 20 * kLag; ++step) {
+    owner.Write(step, 1);
+    owner.now += 1s;
+    if (step < kLag) continue;
+    ready += owner.Has(step - kLag, 1) ? 1 : 0;
+    owner.policy.OnRead(owner.layout, ChunkAt(step - kLag, 1), {ReaderId{1}}, owner.now);
+  }
+  EXPECT_GT(ready, 19 * kLag / 3);
+}
+
+TEST(Policy, PrefetchesNoMoreThanTheRoomThatImagesHave) {
+  Owner owner;
+  owner.policy.SetRoomForImages(kChunkBytes);
+  for (int step = 0; step < 50; ++step) owner.Read(1, step);
+  EXPECT_EQ(owner.misses, 50);
+  owner.policy.SetRoomForImages(200 * kChunkBytes);
+  for (int step = 50; step < 100; ++step) owner.Read(1, step);
+  EXPECT_LE(owner.misses, 60);
+}
+
 TEST(Policy, FollowsASweepOfNewHandles) {
   for (const int stride : {1, -1, 3, 24}) {
     Owner owner;
