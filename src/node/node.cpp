@@ -243,6 +243,13 @@ class Node {
     archiver_.SetWritersWait(reply.writers_wait());
   }
 
+  // What the index takes beyond the process's allowance, a small node's images would lack.
+  std::int64_t IndexCacheBytes() const {
+    const std::int64_t least = options_.limits.least_index_cache_bytes;
+    return std::max(std::clamp(options_.memory_bytes / 16, least / 4, least),
+                    options_.memory_bytes / 100);
+  }
+
   bool OwnsChunk(const Layout& layout, const ChunkKey& chunk) const {
     if (!log_.Owns(layout.ShardOf(chunk))) return false;
     const auto array = log_.state().catalog->Find(chunk.array);
@@ -252,6 +259,7 @@ class Node {
   void OnWritten(const ChunkKey& chunk, const DirtyPiece& piece) {
     merger_.OnWritten(chunk, piece);
     tiers_.policy().OnWritten(piece.array().layout, chunk, Now());
+    guesses_.OnWritten(chunk);
   }
 
   NodeWorld world_;
@@ -314,19 +322,18 @@ class Node {
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
   CatalogService catalog_{log_, options_, world_.runtime, barriers_, freshness_};
 
-  TierManager tiers_{world_.runtime,
-                     world_.disk,
-                     archive_,
-                     options_.process_memory,
-                     {.memory_bytes = options_.memory_bytes,
-                      .disk_bytes = options_.disk_bytes / 8 * 7,
-                      .prefetch = options_.prefetch,
-                      .seed = world_.runtime.Random(),
-                      .owns = std::bind_front(&Node::OwnsChunk, this)},
-                     {.cache_bytes = std::max(options_.limits.least_index_cache_bytes,
-                                              options_.memory_bytes / 100),
-                      .page_rows = options_.limits.index_page_rows},
-                     counters_};
+  TierManager tiers_{
+      world_.runtime,
+      world_.disk,
+      archive_,
+      options_.process_memory,
+      {.memory_bytes = options_.memory_bytes,
+       .disk_bytes = options_.disk_bytes / 8 * 7,
+       .prefetch = options_.prefetch,
+       .seed = world_.runtime.Random(),
+       .owns = std::bind_front(&Node::OwnsChunk, this)},
+      {.cache_bytes = IndexCacheBytes(), .page_rows = options_.limits.index_page_rows},
+      counters_};
   SourceTier source_tier_{
       world_.runtime,
       archive_,
@@ -356,7 +363,7 @@ class Node {
   ImageService image_service_{log_, tiers_, images_, prefetcher_};
   Spreader spreader_{log_, options_, caller_, tiers_.memory()};
   Copier copier_{log_, options_, counters_, caller_, tiers_, dirty_, images_, image_service_};
-  GuessService guesses_{log_, counters_, notary_, dirty_, image_service_};
+  GuessService guesses_{log_, counters_, notary_, dirty_, image_service_, tiers_};
   ReadService reads_{log_,       options_,        world_.runtime, counters_,      barriers_,
                      freshness_, tiers_.memory(), images_,        image_service_, spreader_,
                      copier_,    admission_,      guesses_};

@@ -6,6 +6,7 @@
 
 #include "base/counters.h"
 #include "node/common/options.h"
+#include "node/image/excerpter.h"
 #include "node/image/salvager.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
@@ -29,6 +30,8 @@ class Images {
 
   // The image, if it is in memory. Valid until the next suspension.
   const Image* Peek(const Layout& layout, const ChunkKey& chunk, Version at) const;
+  // The same, but it may be an excerpt, which is good for that cut alone.
+  const Image* Peek(const Layout& layout, const Cut& cut, Version at) const;
 
   // Concurrent calls share one load. It waits for memory from `use` and for its turn at the
   // archive, and leaves the image in the cache; without a `use` it does none of these.
@@ -83,6 +86,7 @@ class Images {
     Semaphore::Permit memory;
   };
 
+  const Image* IfAt(ShardId shard, const ChunkKey& chunk, const Image* image, Version at) const;
   Task<Result<Loaded>> LoadShared(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use,
                                   Room room);
   Task<Room> AwaitRoom(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use, Room room);
@@ -103,6 +107,7 @@ class Images {
   Usage& usage_;
   Assembler assembler_;
   Salvager salvager_;
+  Excerpter excerpter_;
   SingleFlight<std::pair<ChunkKey, Version>, Result<Loaded>> builds_;
   std::int64_t& prefetch_bytes_;
   Semaphore rechecks_;

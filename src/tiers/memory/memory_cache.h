@@ -61,8 +61,16 @@ class MemoryCache {
 
   // Valid until the next call that changes the cache.
   const Image* Find(const ChunkKey& chunk) const;
-  // Replaces an older image, and never a newer one.
+  // Also gives an image of which only some regions were kept, if one of those has this region. Its
+  // other cells are wrong. Without a region, it is good only for its version.
+  const Image* FindPart(const ChunkKey& chunk, const Box* region) const;
+  // Replaces an older image or an excerpt of this one, and never a newer one.
   void Keep(const ChunkKey& chunk, Image image, bool prefetched);
+  // Replaces the whole image of that version, if it is still there, by its excerpt.
+  void KeepOnly(const ChunkKey& chunk, Image excerpt,
+                const std::shared_ptr<const Regions>& regions);
+  // Whether images displace each other, or are about to.
+  bool is_short() const { return used_bytes() > footprint_.limit_bytes() / 4 * 3; }
   // Gives whether the image had been read before.
   bool NoteRead(const ChunkKey& chunk);
   void Drop(const ChunkKey& chunk);
@@ -81,8 +89,9 @@ class MemoryCache {
  private:
   struct Entry {
     Image image;
-    std::uint64_t bans_passed = 0;  // How many had been made when it was stored.
-    bool prefetched = false;
+    std::shared_ptr<const Regions> regions = {};  // Null if the image is whole.
+    std::uint64_t bans_passed = 0;                // How many had been made when it was stored.
+    std::int64_t prefetched_bytes = 0;
     bool read = false;
   };
 
