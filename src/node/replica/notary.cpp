@@ -37,7 +37,8 @@ Task<> Notary::Open(Disk& disk) {
     serving_ = *std::move(serving);
     // Its port for TCP would prove nothing, since a node that stops lets go of that one first.
     if (!options_.network_stack.empty())
-      locks_.push_back(Checksum(fmt::format("{} {}", options_.network_stack, options_.listen)));
+      locks_.push_back(Checksum(
+          fmt::format("{} {} {}", options_.network_stack, options_.machine, options_.listen)));
   } else {
     spdlog::warn("this node will be no notary: {}", serving.status().message());
   }

@@ -55,6 +55,8 @@ TEST(Simulation, ReachesEveryTierAndEveryBackgroundJob) {
                                   "node: reads_disk",
                                   "node: reads_archive",
                                   "node: barrier_reads",
+                                  "node: notary_reads",
+                                  "read: already there",
                                   "node: helped_reads",
                                   "node: prefetch_bytes",
                                   "node: disk_cache_evictions",
