@@ -37,6 +37,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 ## Reading before the reader asks
 
 - [Reading ahead into the client: ask, recall or seal](read-ahead.md)
+- [Memory keeps only the regions that an ensemble's readers want](ensemble.md)
 - [One packed form of cells](packed-cells.md)
 - [Calls through xarray and `serve` wait once](interfaces.md)
 - [One session with a node, and slices in batches](sessions.md)

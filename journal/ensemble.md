@@ -58,8 +58,8 @@ The jobs of `thrash` read under half of each chunk at that size, so it now fits 
 With default settings, the same code stalled 20% at `small` and 2.3% at `real`, at a load average of 57. The nodes had 97 and 99% of the reads ready, so the cause is elsewhere. By the code, there are two.
 
 1. A step counts as settled once any member is past it. So a product fetched its next step while members were missing, and fetched it again when it read.
-   A node now calls a step unsettled for a guess if one of its chunks is unwritten, and that tile was last written at an earlier step. The client then waits for the chunk.
-   This has no test of its own, and its gain is unknown: its one run, at a load average of 270, stalled 67% and 9.9%.
+   Commit 45ea0126 had a node call a step unsettled for a guess if one of its chunks is unwritten, and that tile was last written at an earlier step. The client then waited for the chunk.
+   It was reverted, since it had no test, and its gain is unknown: its one run, at a load average of 270, stalled 67% and 9.9%.
 2. Marks go by steps. So the step's last write outdates the held cells of every field, and all products ask all nodes at once. Marks that also name
    chunks or shards would spare them that. Not built.
 

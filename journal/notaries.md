@@ -54,6 +54,21 @@ used for three other things.
 - An overwrite that waited for a lost panel past its write window was told to split itself. It now gets the committer's reason.
 - A tester, a model, found that `upwell drain --dead 1 2`, which `status` advises, was refused by the parser, and that a port could count as a lock before the old notary had left it.
 
+## The check
+
+Two testers, both models, wrote none of the code. Neither found a stale or torn read.
+
+| Check | Result |
+| --- | --- |
+| The model in `tests/model`, with ranges of steps and panels of 0, 2 and 3 | No stale read in 9.8 and 2.1 million states, and one for each of 20 planted bugs. It has no cloned disk, and no log that is put back. |
+| Six real nodes under 31 faults, with stopped clocks and lost UDP | No wrong cell in 169,648 calls. The script failed for its own outdated roles, so one planted check had no input. |
+| The same against NumPy | No wrong cell or failed call in 18,640. |
+| An upgrade from 0.4.0 with leases, under faults | None in 54,446 calls, of which old clients made 12,640. The script failed since `forwarded_bytes` stayed 0, which was not examined. |
+| The same without leases | Spoiled by a full disk. A light run with no faults was right. |
+
+Late and repeated datagrams were tried only in the simulator. Both testers found the same gap by reading: the clone of a machine that still runs passes for its successor.
+The design let such a word count only towards a replacement. That is no safer, since every change may follow the replacement.
+
 ## Not built
 
 - Marks know steps, and not chunks. In an ensemble whose members lag, the last write to a step sends every product's next read to the nodes.

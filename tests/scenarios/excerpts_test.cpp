@@ -9,7 +9,7 @@ namespace upwell::sim {
 namespace {
 
 // One owner has fields that take twice its memory.
-class Excerpts : public testing::Test {
+class Excerpts : public testing::TestWithParam<std::string> {
  protected:
   static constexpr std::int64_t kMembers = 24;
   static constexpr std::int64_t kSide = 32;
@@ -18,6 +18,7 @@ class Excerpts : public testing::Test {
     NodeOptions options = Scenario::Nodes(2);
     options.shards = 1;
     options.memory_bytes = kMembers * kSide * kSide * kValueBytes;
+    if (GetParam() == "packed") options.memory_bytes /= 2;
     options.disk_bytes = 32 * kMiB;
     return options;
   }
@@ -56,12 +57,13 @@ class Excerpts : public testing::Test {
                      {.name = "ocean",
                       .shape = {2, kMembers, kSide, kSide},
                       .chunks = {1, 1, kSide, kSide},
-                      .dims = {"time", "member", "y", "x"}}};
+                      .dims = {"time", "member", "y", "x"},
+                      .codec = GetParam()}};
   World& world_ = scenario_.world;
   User& user_ = scenario_.AddUser("user");
 };
 
-TEST_F(Excerpts, LetProductsOfAllMembersComeFromMemory) {
+TEST_P(Excerpts, LetProductsOfAllMembersComeFromMemory) {
   const std::int64_t before = LoadedBytes();
   ReadProducts();
   EXPECT_EQ(LoadedBytes(), before);
@@ -70,7 +72,7 @@ TEST_F(Excerpts, LetProductsOfAllMembersComeFromMemory) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(Excerpts, AreNoBaseForAWriteOrAWriteBack) {
+TEST_P(Excerpts, AreNoBaseForAWriteOrAWriteBack) {
   Write({{0, 1}, {0, kMembers}, {3, 4}, {0, kSide}});
   Write(scenario_.array.Slab(1, 2));
   ReadProducts();
@@ -81,7 +83,7 @@ TEST_F(Excerpts, AreNoBaseForAWriteOrAWriteBack) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(Excerpts, ChangeNoAnswerAmongOtherReadsAndWrites) {
+TEST_P(Excerpts, ChangeNoAnswerAmongOtherReadsAndWrites) {
   scenario_.testbed.witness.projects_reads = true;
   for (std::int64_t member = 0; member < kMembers; ++member) {
     const Box box{AnyRange(2), {member, member + 1}, AnyRange(kSide), AnyRange(kSide)};
@@ -92,6 +94,8 @@ TEST_F(Excerpts, ChangeNoAnswerAmongOtherReadsAndWrites) {
   Read(scenario_.array.Slab(0, 2));
   EXPECT_EQ(scenario_.Finish(), "");
 }
+
+INSTANTIATE_TEST_SUITE_P(Codecs, Excerpts, testing::Values("zstd", "packed"));
 
 }  // namespace
 }  // namespace upwell::sim

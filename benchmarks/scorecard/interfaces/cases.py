@@ -43,10 +43,13 @@ class Case:
 CASES: dict[str, Case] = {}
 
 
-def case(name: str, fixture: Any, stores: Any, *args: Any) -> Callable:
+Maker = Callable[..., Job]
+
+
+def case(name: str, fixture: Any, stores: Any, *args: Any) -> Callable[[Maker], Maker]:
     """What a job writes is called `out`."""
 
-    def add(job: Callable) -> Callable:
+    def add(job: Maker) -> Maker:
         CASES[name] = Case(fixture, stores, lambda store: job(store, *args))
         return job
 

@@ -26,7 +26,7 @@ def cells(steps: Any, variable: int, ny: int, nx: int) -> np.ndarray:
     steps = np.ravel(steps)
     made = patterns(ny, nx)[(steps + variable) % 11]
     made += (np.float32(variable) + steps.astype("f4") / 128)[:, None, None]
-    return made
+    return np.asarray(made)
 
 
 def dataset(variables: int, shape: tuple[int, int, int], lazy_steps: int = 0) -> xr.Dataset:

@@ -28,7 +28,7 @@ def files() -> None:
         data, deflate = field()[["v0"]], {"zlib": True, "complevel": 1, "shuffle": True}
         for store in ("upwell", "zarrs"):
             save(store, "field", data, FIELD_CHUNKS)
-        how = {"v0": deflate | {"chunksizes": (1, 180, 360)}}
+        how: dict[str, Any] = {"v0": deflate | {"chunksizes": (1, 180, 360)}}
         how |= {"time": {"units": "days since 2020-01-01"}}
         days = [data.isel(time=[t]) for t in range(365)]
         months = [month for _, month in data.resample(time="MS")]
@@ -177,15 +177,15 @@ def restoring(store: str) -> Job:
 @case("archive-first-map", files, ("upwell", "zarrs"), lambda v: v[700], None)
 @case("archive-series", files, ("upwell", "zarrs", "tensorstore"), lambda v: v[:, 20, 300], None)
 @case("archive-mean", files, ("upwell", "zarrs", "tensorstore"), time_mean, {})
-def reading_an_archive(store: str, select: Callable, chunks: Any) -> Job:
+def reading_an_archive(store: str, select: Callable[..., Any], chunks: Any) -> Job:
     """Opens a backup with no cluster, and reads from it."""
     scheduler(store, workers=False)
     wanted = select(field().v0.astype("f8"))
 
     def run() -> np.ndarray:
         if store != "upwell":
-            return select(load(store, "field", chunks).v0).values
+            return np.asarray(select(load(store, "field", chunks).v0))
         archive = upwell.open_archive(Place.root() / "backup")
-        return select(xr.open_dataset(archive["field"], chunks=chunks).v0).values
+        return np.asarray(select(xr.open_dataset(archive["field"], chunks=chunks).v0))
 
     return Job(run, lambda got: same(got, wanted, 1e-5))

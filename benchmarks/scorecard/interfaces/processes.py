@@ -28,6 +28,7 @@ def in_child(work: Callable[[], Any], limit_s: float = LIMIT_S) -> Any:
 
     (child := FORK.Process(target=main)).start()
     theirs.close()
+    assert child.pid
     try:
         answer = ours.recv() if ours.poll(limit_s) else TimeoutError(f"over {limit_s} s")
     finally:

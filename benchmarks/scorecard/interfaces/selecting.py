@@ -45,7 +45,7 @@ def scattered(count: int) -> tuple[np.ndarray, ...]:
     return tuple(random.integers(length, size=count) for length in FIELD)
 
 
-def reads(read: Callable, keys: list[Any], variable: str = "v0") -> Job:
+def reads(read: Callable[..., Any], keys: list[Any], variable: str = "v0") -> Job:
     wanted = [field()[variable].values[key] for key in keys]
     return Job(lambda: [read(key) for key in keys], lambda got: same(got, wanted), len(keys))
 
@@ -121,7 +121,7 @@ def time_mean(data: xr.Dataset) -> xr.Dataset:
 @case("dask-mean", fields, ALL, time_mean, False)
 @case("dask-mean-workers", fields, ALL, time_mean, True)
 @case("dask-climatology", fields, ALL, monthly, False)
-def analysis(store: str, reduce: Callable, workers: bool) -> Job:
+def analysis(store: str, reduce: Callable[..., Any], workers: bool) -> Job:
     scheduler(store, workers)
     data = load(store, "field", {})
 

@@ -39,6 +39,7 @@ def served() -> None:
     in_child(fill)
     words = [UPWELL, "serve", "--listen=127.0.0.1:0"]
     server = subprocess.Popen(words, stdout=subprocess.PIPE, text=True)
+    assert server.stdout
     SERVERS["upwell"] = server.stdout.readline().strip().removeprefix("http://")
     listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
     SERVERS["static"] = f"127.0.0.1:{listener.getsockname()[1]}"
@@ -54,14 +55,14 @@ def zarr_url(store: str, name: str) -> str:
     return f"http://{SERVERS[store]}/zarr/{name}" + ".zarr" * (store != "upwell")
 
 
-def over_zarr(store: str) -> Callable:
+def over_zarr(store: str) -> Callable[..., Any]:
     headers = [f"Authorization: Bearer {token()}"] * (store == "upwell")
     kvstore = {"driver": "http", "base_url": zarr_url(store, "field") + "/v0/", "headers": headers}
     array = ts.open({"driver": "zarr3", "kvstore": kvstore}).result()
     return lambda key: array[key].read().result()
 
 
-def over_dap(store: str) -> Callable:
+def over_dap(store: str) -> Callable[..., Any]:
     if store != "upwell":
         return over_zarr(store)
     file = netCDF4.Dataset(f"http://me:{token()}@{SERVERS[store]}/dap/field")
@@ -73,7 +74,7 @@ def over_dap(store: str) -> Callable:
 @case("http-zarr-16", served, ("upwell", "static"), over_zarr, 16, 5)
 @case("dap-1", served, ("upwell", "static"), over_dap, 1, 5)
 @case("dap-16", served, ("upwell", "static"), over_dap, 16, 5)
-def clients(store: str, connect: Callable, count: int, steps: int) -> Job:
+def clients(store: str, connect: Callable[..., Any], count: int, steps: int) -> Job:
     """Between them they read 288 chunks of 1.3 MB, each one after another."""
     starts = np.arange(288).reshape(count, -1) * steps
 

@@ -33,7 +33,7 @@ def path_of(store: str, name: str) -> Path:
 
 def configure(store: str, cold: bool) -> None:
     threads = 64 if cold else None
-    settings = {"async.concurrency": 64, "threading.max_workers": threads}
+    settings: dict[str, Any] = {"async.concurrency": 64, "threading.max_workers": threads}
     if store == "zarrs":
         settings["codec_pipeline.path"] = "zarrs.ZarrsCodecPipeline"
         settings["codec_pipeline.chunk_concurrent_maximum"] = threads
@@ -107,16 +107,17 @@ def load(store: str, name: str, chunks: Any = None, cache_bytes: int = 0) -> xr.
         return xr.open_dataset(source, chunks=chunks, cache=False, **options)
     data = xr.open_dataset(source, cache=False, **options)
     for key, array in data.items():
-        array.variable._data = indexing.LazilyIndexedArray(
-            TensorCells(source / key, array, cache_bytes)
-        )
+        cells: Any = indexing.LazilyIndexedArray(TensorCells(source / key, array, cache_bytes))
+        array.variable._data = cells
     return data if chunks is None else data.chunk(chunks or data.v0.encoding["preferred_chunks"])
 
 
-def handle(store: str, name: str, variable: str, cache_bytes: int = 768 << 20) -> Callable:
+def handle(
+    store: str, name: str, variable: str, cache_bytes: int = 768 << 20
+) -> Callable[..., Any]:
     """Reads through the store's own interface. TensorStore's cache is the nodes' total memory."""
     if store == "upwell":
-        return upwell.connect(Place.address)[f"{name}/{variable}"].__getitem__
+        return upwell.connect(Place.address).open(f"{name}/{variable}").__getitem__
     if store == "tensorstore":
         array = tensor(str(path_of(store, name) / variable), cache_bytes)
         return lambda key: array[key].read().result()

@@ -48,7 +48,7 @@ def time_alone(case: Case, store: str, archive: Archive) -> float:
     archive.throttle(on=Place.cold)
     took_ms = in_child(lambda: timed_ms(case, store, archive))
     in_child(remove_outputs)
-    return took_ms
+    return float(took_ms)
 
 
 def measure(trial: Trial, names: list[str], cold: bool) -> Results:

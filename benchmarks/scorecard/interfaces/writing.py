@@ -80,7 +80,7 @@ def appending_with_xarray(store: str) -> Job:
 @case("append", nothing, ("upwell", "netcdf", "adios2"))
 def appending(store: str) -> Job:
     """200 steps of 50 variables, through the store's own interface. ADIOS2 does not compress."""
-    data = {key: array.values for key, array in dataset(50, (200, 90, 180)).items()}
+    data = {str(key): array.values for key, array in dataset(50, (200, 90, 180)).items()}
     path = path_of(store, "out").with_suffix(".bp" if store == "adios2" else ".nc")
 
     def run() -> None:
