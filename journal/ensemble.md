@@ -31,6 +31,8 @@ image whose other cells count as land, so answers are cut from it as from any ot
 | Cut an image only as it is loaded | Built first. Whole images from before the regions were known kept much of the memory. |
 | A floor for images, or less headroom | It would bring a small node near its bound on resident memory. Not built. |
 
+An excerpt is not packed, so it saves less of a field that packs well. With the scenario's packed fields, a third of its memory did not hold the excerpts, and half held the whole images.
+
 **The ratio includes write-back.** `loaded_bytes` also counts what write-back reads from the journal, which Belady's bound leaves out, and which cannot be avoided while writers outrun the archive.
 On one node at `real`, that was 129 of 210 loads in 40 s. The counter was left as it is.
 

@@ -18,7 +18,7 @@ class Excerpts : public testing::TestWithParam<std::string> {
     NodeOptions options = Scenario::Nodes(2);
     options.shards = 1;
     options.memory_bytes = kMembers * kSide * kSide * kValueBytes;
-    if (GetParam() == "packed") options.memory_bytes /= 2;
+    if (GetParam() == "packed") options.memory_bytes /= 3;
     options.disk_bytes = 32 * kMiB;
     return options;
   }
@@ -63,7 +63,10 @@ class Excerpts : public testing::TestWithParam<std::string> {
   User& user_ = scenario_.AddUser("user");
 };
 
-TEST_P(Excerpts, LetProductsOfAllMembersComeFromMemory) {
+// An excerpt is not packed, so it saves less of a packed image.
+using ExcerptsOfPlainImages = Excerpts;
+
+TEST_P(ExcerptsOfPlainImages, LetProductsOfAllMembersComeFromMemory) {
   const std::int64_t before = LoadedBytes();
   ReadProducts();
   EXPECT_EQ(LoadedBytes(), before);
@@ -95,6 +98,7 @@ TEST_P(Excerpts, ChangeNoAnswerAmongOtherReadsAndWrites) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
+INSTANTIATE_TEST_SUITE_P(Codecs, ExcerptsOfPlainImages, testing::Values("zstd"));
 INSTANTIATE_TEST_SUITE_P(Codecs, Excerpts, testing::Values("zstd", "packed"));
 
 }  // namespace

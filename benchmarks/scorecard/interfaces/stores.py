@@ -117,7 +117,8 @@ def handle(
 ) -> Callable[..., Any]:
     """Reads through the store's own interface. TensorStore's cache is the nodes' total memory."""
     if store == "upwell":
-        return upwell.connect(Place.address).open(f"{name}/{variable}").__getitem__
+        ours: upwell.Array = upwell.connect(Place.address)[f"{name}/{variable}"]
+        return ours.__getitem__
     if store == "tensorstore":
         array = tensor(str(path_of(store, name) / variable), cache_bytes)
         return lambda key: array[key].read().result()
