@@ -119,16 +119,23 @@ std::string ClockStopsForARemoval() {
   });
 }
 
-std::string ClockStopsBeforeTheFirstAnswers() {
+bool IsThereAfterAnEarlyPause(bool overwrite) {
   Stage stage;
   stage.world.datagrams().detain = [](const Process& /*from*/, const Process& to) {
     return to.host() == "reader" ? 20ms : 0ms;
   };
   stage.Fetch(stage.chunk);
   stage.reader->process.Freeze();
-  stage.Write(stage.chunk);
+  if (overwrite) stage.Write(stage.chunk);
   stage.reader->process.Resume();
-  return stage.IsThere() ? "stale after the pause" : "";
+  stage.world.datagrams().detain = nullptr;
+  stage.world.RunFor(100ms);
+  return stage.IsThere();
+}
+
+std::string ClockStopsBeforeTheFirstAnswers() {
+  if (!IsThereAfterAnEarlyPause(false)) return "nothing was held";
+  return IsThereAfterAnEarlyPause(true) ? "stale after the pause" : "";
 }
 
 std::string AnotherStreamFetchesLater() {

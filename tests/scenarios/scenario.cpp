@@ -46,11 +46,14 @@ NodeOptions Scenario::Nodes(int count) {
   return {.memory_bytes = kMiB, .disk_bytes = 4 * kMiB, .founders = count, .shards = count};
 }
 
-Scenario::Scenario(const NodeOptions& options, std::uint64_t seed, const ArraySpec& spec)
+Scenario::Scenario(const NodeOptions& options, std::uint64_t seed, const ArraySpec& spec,
+                   const pb::Batch* first_batch)
     : world(seed),
       testbed(world, {options}),
       cluster(testbed.cluster),
       array(testbed.witness.AddArray(spec, kValueBytes, 4)) {
+  if (first_batch != nullptr)
+    cluster.log.Restore({.snapshot = {}, .batches = {{first_batch->SerializeAsString(), {}}}});
   if (options.release.level < kNewestLevel) {
     cluster.node_options().release = options.release;
     for (Machine& machine : cluster.machines) cluster.Kill(machine, 0s);

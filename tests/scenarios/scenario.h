@@ -38,9 +38,10 @@ class Scenario {
   static NodeOptions Nodes(int count);
   static ArraySpec Tiles();
 
-  // Returns once the cluster is whole and every cell has been written.
+  // Returns once the cluster is whole and every cell has been written. The log begins with
+  // `first_batch`, if there is one.
   explicit Scenario(const NodeOptions& options, std::uint64_t seed = 1,
-                    const ArraySpec& spec = Tiles());
+                    const ArraySpec& spec = Tiles(), const pb::Batch* first_batch = nullptr);
   Scenario(const Scenario&) = delete;
   Scenario& operator=(const Scenario&) = delete;
   ~Scenario();
