@@ -122,4 +122,5 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [The figures of 0.1.0](figures-0.1.0.md)
 - [The figures of 0.2.0](figures-0.2.0.md)
 - [The figures of 0.3.0](figures-0.3.0.md)
+- [The figures of 0.4.0](figures-0.4.0.md)
 - [A short study: array formats, sharding and prefetch](study.md)

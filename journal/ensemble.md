@@ -57,7 +57,7 @@ The jobs of `thrash` read under half of each chunk at that size, so it now fits 
 
 ## With notaries
 
-With default settings, the same code stalled 20% at `small` and 2.3% at `real`, at a load average of 57. The nodes had 97 and 99% of the reads ready, so the cause is elsewhere. By the code, there are two.
+With default settings, the same code stalled 20% at `small` and 2.3% at `real`, at a load average of 57. [A quiet machine](../docs/performance.md#busy-workloads) misses the aim too. The nodes had 97 and 99% of the reads ready, so the cause is elsewhere. By the code, there are two.
 
 1. A step counts as settled once any member is past it. So a product fetched its next step while members were missing, and fetched it again when it read.
    Commit 45ea0126 had a node call a step unsettled for a guess if one of its chunks is unwritten, and that tile was last written at an earlier step. The client then waited for the chunk.

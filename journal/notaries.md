@@ -69,6 +69,15 @@ Two testers, both models, wrote none of the code. Neither found a stale or torn 
 Late and repeated datagrams were tried only in the simulator. Both testers found the same gap by reading: the clone of a machine that still runs passes for its successor.
 The design let such a word count only towards a replacement. That is no safer, since every change may follow the replacement.
 
+## What it gained
+
+[Performance](../docs/performance.md) has the runs. The main job waits about a 30th of what it did on 0.4.0, and still three times the target. That is also more than
+0.3.0's 0.094% with leases, which was not taken in turn with it. The mean read takes 0.5 ms. Of that, 0.2 is the bare round trip, 0.1 is the rest of a usual read, and 0.2 is
+the few reads that go to the nodes. In one run on a busy host, jobs' first reads were 36% of the wait.
+
+We expected unforeseen reads to become cheap once the barrier was gone. They take about five round trips' time, and even a single cell costs the nodes 170 µs. Nobody has profiled that yet.
+At eight times the pace, the median read took 0.075 ms and the 99th centile 43 ms, and six of the eight nodes each used about a whole core at one look.
+
 ## Not built
 
 - Marks know steps, and not chunks. In an ensemble whose members lag, the last write to a step sends every product's next read to the nodes.
