@@ -72,6 +72,7 @@ class HostRuntime final : public Runtime {
   Datagrams& datagrams() override { return *datagrams_; }
   std::uint64_t Random() override;
   Duration ProcessorTime() const override;
+  Duration UnixTime() const override { return std::chrono::system_clock::now().time_since_epoch(); }
 
  private:
   struct Batch;

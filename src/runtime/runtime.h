@@ -30,6 +30,9 @@ class Runtime : public Scheduler {
   // That the calling thread has used so far.
   virtual Duration ProcessorTime() const = 0;
 
+  // Since 1970. It may jump, so it dates things, and decides no answer.
+  virtual Duration UnixTime() const = 0;
+
   // Runs `work` on another thread, and gives its result. `work` must own all that it touches,
   // because it runs on if the caller is cancelled. It costs tens of microseconds.
   template <typename Work>

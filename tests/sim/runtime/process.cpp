@@ -68,6 +68,8 @@ Duration Process::NextRun() const {
 
 MonotonicTime Process::Now() const { return frozen_at_.value_or(ClockAt(world_.now())); }
 
+Duration Process::UnixTime() const { return std::chrono::days(20'000) + world_.now(); }
+
 std::uint64_t Process::Random() { return world_.dice().Bits(); }
 
 Task<> Process::RunElsewhere(std::function<void()> work) {

@@ -57,6 +57,7 @@ class Process final : public Runtime, private Network, private Datagrams {
   std::uint64_t Random() override;
   // Without the slowdown, as for a process that is starved or throttled.
   Duration ProcessorTime() const override { return spent_; }
+  Duration UnixTime() const override;
 
  private:
   Task<> RunElsewhere(std::function<void()> work) override;

@@ -1,0 +1,21 @@
+#include "log/history_state.h"
+
+namespace upwell {
+
+pb::HistoryState Encode(const HistoryState& history) {
+  pb::HistoryState out;
+  for (const auto& [name, setting] : history.settings) *out.add_settings() = setting;
+  for (const auto& [id, regions] : history.regions) *out.add_regions() = *regions;
+  return out;
+}
+
+HistoryState Decode(const pb::HistoryState& history) {
+  HistoryState out;
+  for (const pb::HistorySetting& setting : history.settings())
+    out.settings.Set(setting.name(), setting);
+  for (const pb::WrittenRegions& regions : history.regions())
+    out.regions.Set(ArrayId{regions.array()}, std::make_shared<pb::WrittenRegions>(regions));
+  return out;
+}
+
+}  // namespace upwell
