@@ -104,6 +104,17 @@ struct SnapshotInfo {
   std::uint64_t release_key = 0;  // Lets a reader release it. Only its taker has one.
   // Tells it from one of the same name and version, after the cluster has been put back to a copy.
   std::uint64_t id = 0;  // Zero if it is not known, as in a list.
+  // Who took it and when. Only a list has these, and no time for one from before release 0.5.0.
+  std::string user = {};
+  std::optional<std::chrono::system_clock::time_point> time = {};
+};
+
+// The state just before a change, or a burst of changes, that overwrote or removed something.
+struct MomentInfo {
+  std::chrono::system_clock::time_point time;
+  std::string user;  // Or several, with commas between.
+  std::string what;  // In plain words.
+  SnapshotInfo snapshot;
 };
 
 // How much of `Array::info`'s shape is to be as fresh as the cells that a read gives.

@@ -249,6 +249,23 @@ class Cluster {
   Result<Snapshot> OpenSnapshot(const std::string& name) const;
   Result<std::vector<SnapshotInfo>> ListSnapshots() const;
 
+  // The moments of an array or a group, which may have been deleted, or of "" for all. Newest
+  // first.
+  Result<std::vector<MomentInfo>> History(const std::string& name = "") const;
+  // That of the name's first change since `time`, if there was one. Fails with kNotFound if its
+  // history does not reach so far back.
+  Result<std::optional<MomentInfo>> FindMoment(const std::string& name,
+                                               std::chrono::system_clock::time_point time) const;
+  // It can be read until the moment ends, and cannot be released.
+  Result<Snapshot> OpenMoment(const MomentInfo& moment) const;
+  // Makes the name, with all below it, what it was then. That is one commit, which has a moment of
+  // its own. The cells that were overwritten since pass through this process.
+  Status Revert(const std::string& name, const MomentInfo& moment) const;
+  // For the name and all below it. Zero keeps none, and purges.
+  Status KeepHistory(const std::string& name, std::chrono::microseconds time) const;
+  // Frees what only history holds of the name, for good.
+  Status Purge(const std::string& name) const;
+
   // These four take as long as they need, while the cluster answers. `progress` may be empty.
   using Progress = std::function<void(std::int64_t shards_left)>;
   Status Flush(const Progress& progress = {}) const;

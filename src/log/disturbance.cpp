@@ -35,6 +35,7 @@ Reach ReachOf(const pb::Edit& edit) {
     case kDeclare:
     case kClearCells:
     case kAttach:
+    case kHistory:  // A revert changes the breadth of each array that it changes.
     case kExpectShape:
     case kWatch:
     case kExpectUnwritten:

@@ -169,6 +169,7 @@ pb::State Encode(const LogState& state) {
     out.add_unsettled_cells(cells);
   }
   for (const auto& [array, marks] : state.write_marks) *out.add_write_marks() = marks;
+  if (!state.history.empty()) *out.mutable_history() = Encode(state.history);
   out.mutable_decided()->Assign(state.decided.begin(), state.decided.end());
   std::ranges::sort(*out.mutable_decided());
   return out;
@@ -195,6 +196,7 @@ Result<LogState> Decode(const pb::State& state) {
   out.closed = state.closed();
   out.panel = state.panel();
   out.write_horizon = Version{state.write_horizon()};
+  out.history = Decode(state.history());
   out.decided.assign(state.decided().begin(), state.decided().end());
   for (int i = 0; i + 1 < state.unsettled_cells_size(); i += 2)
     out.unsettled_cells[ArrayId{state.unsettled_cells(i)}] =

@@ -9,6 +9,7 @@
 #include "base/release.h"
 #include "base/time.h"
 #include "log/catalog.h"
+#include "log/history_state.h"
 #include "log/lost_pieces.h"
 #include "log/records.pb.h"
 #include "log/users.h"
@@ -89,6 +90,7 @@ struct LogState {
   // Only at a checkpoint: the low halves of the ids decided since the horizon. They let a recovery
   // tell which pieces on the nodes' disks it lacks. `Encode` sorts them.
   std::vector<std::uint64_t> decided;
+  HistoryState history = {};  // From level 5 on.
 
   bool founded() const { return !shards.empty(); }
   const ShardEntry& shard(ShardId id) const { return shards[Raw(id)]; }

@@ -125,6 +125,7 @@ pb::Batch Appender::TakeBatch() {
   batch.set_format(Raw(std::min(NextLevel(log_.state()), options_.release.level)));
   batch.set_previous_checksum(log_.state().last_checksum);
   batch.set_nonce(nonce_ = runtime_.Random());
+  if (Level{batch.format()} >= Level::kRelease05) batch.set_time_us(runtime_.UnixTime() / 1us);
   std::set<WriteId> taken;
   const Catalog& catalog = *log_.state().catalog;
   std::size_t bytes = 0;
