@@ -216,12 +216,20 @@ contains
     call check(c_remove(cluster%handle, to_c(name)), stat, errmsg)
   end subroutine
 
-  subroutine rename_item(cluster, from, to, stat, errmsg)
+  subroutine rename_item(cluster, from, to, stat, errmsg, replace)
     class(upwell_cluster), intent(in) :: cluster
     character(*), intent(in) :: from, to
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
-    call check(c_rename(cluster%handle, to_c(from), to_c(to)), stat, errmsg)
+    logical, intent(in), optional :: replace
+    logical :: replaces
+    replaces = .false.
+    if (present(replace)) replaces = replace
+    if (replaces) then
+      call check(c_replace(cluster%handle, to_c(from), to_c(to)), stat, errmsg)
+    else
+      call check(c_rename(cluster%handle, to_c(from), to_c(to)), stat, errmsg)
+    end if
   end subroutine
 
   ! Until an array or a group has the name.

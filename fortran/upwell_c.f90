@@ -212,6 +212,12 @@ module upwell_c
       character(kind=c_char), intent(in) :: from(*), to(*)
     end function
 
+    integer(c_int) function c_replace(cluster, from, to) bind(c, name="upwell_replace")
+      import
+      type(c_ptr), value :: cluster
+      character(kind=c_char), intent(in) :: from(*), to(*)
+    end function
+
     integer(c_int) function c_wait_for_name(cluster, name, timeout_s) &
         bind(c, name="upwell_wait_for_name")
       import

@@ -36,6 +36,7 @@ struct Remove {
 struct Rename {
   std::string from;
   std::string to;
+  bool replace = false;  // Deletes whatever has that name.
 };
 struct SetAttributes {
   std::uint64_t array = 0;  // Or else the group.

@@ -91,6 +91,8 @@ upwell_code upwell_open(const upwell_cluster* cluster, const char* name, upwell_
 /* Deletes an array, or a group with all below it. */
 upwell_code upwell_remove(const upwell_cluster* cluster, const char* name);
 upwell_code upwell_rename(const upwell_cluster* cluster, const char* from, const char* to);
+/* The same, and deletes in that commit whatever has the name `to`. */
+upwell_code upwell_replace(const upwell_cluster* cluster, const char* from, const char* to);
 /* Blocks until an array or a group has the name. A negative `timeout_s` means no limit. */
 upwell_code upwell_wait_for_name(const upwell_cluster* cluster, const char* name, double timeout_s);
 void upwell_close(upwell_array* array);

@@ -37,6 +37,9 @@ nb::bytes ReadSource(const Cluster& cluster, const std::string& path, std::int64
 }  // namespace
 
 void BindCluster(nb::module_& module) {
+  module.def("parse_duration",
+             [](const std::string& text) { return Block([&] { return ParseDuration(text); }); });
+
   nb::class_<Snapshot>(module, "Snapshot", nb::is_weak_referenceable())
       .def_prop_ro("info", &Snapshot::info, nb::rv_policy::copy)
       .def("release", Blocking(&Snapshot::Release));
@@ -77,6 +80,19 @@ void BindCluster(nb::module_& module) {
       .def("take_snapshot", Blocking(&Cluster::TakeSnapshot))
       .def("open_snapshot", Blocking(&Cluster::OpenSnapshot))
       .def("list_snapshots", Blocking(&Cluster::ListSnapshots))
+      .def("history", Blocking(&Cluster::History))
+      .def("find_moment",
+           [](const Cluster& cluster, const std::string& name, std::int64_t time_us) {
+             const std::chrono::system_clock::time_point time(time_us * 1us);
+             return Block([&] { return cluster.FindMoment(name, time); });
+           })
+      .def("open_moment", Blocking(&Cluster::OpenMoment))
+      .def("revert", Blocking(&Cluster::Revert))
+      .def("keep_history",
+           [](const Cluster& cluster, const std::string& name, std::int64_t time_us) {
+             Block([&] { return cluster.KeepHistory(name, time_us * 1us); });
+           })
+      .def("purge", Blocking(&Cluster::Purge))
       .def("flush", [](const Cluster& cluster) { Block([&] { return cluster.Flush(); }); })
       .def("evict", Blocking(&Cluster::Evict));
 }

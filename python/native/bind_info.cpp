@@ -1,4 +1,5 @@
 // Binds the plain records that describe arrays and readers.
+#include "base/time.h"
 #include "bindings.h"
 #include "blocking.h"
 #include "cells.h"
@@ -89,7 +90,23 @@ void BindInfo(nb::module_& module) {
       .def_ro("name", &SnapshotInfo::name)
       .def_ro("version", &SnapshotInfo::version)
       .def_ro("id", &SnapshotInfo::id)
-      .def_ro("lasting", &SnapshotInfo::lasting);
+      .def_ro("lasting", &SnapshotInfo::lasting)
+      .def_ro("user", &SnapshotInfo::user)
+      .def_prop_ro("time_us", [](const SnapshotInfo& self) {
+        return self.time ? std::optional(self.time->time_since_epoch() / 1us) : std::nullopt;
+      });
+
+  nb::class_<MomentInfo>(module, "MomentInfo")
+      .def("__init__",
+           [](MomentInfo* self, const std::string& name, std::uint64_t version, std::uint64_t id) {
+             new (self) MomentInfo{
+                 .snapshot = {.name = name, .version = version, .lasting = true, .id = id}};
+           })
+      .def_ro("user", &MomentInfo::user)
+      .def_ro("what", &MomentInfo::what)
+      .def_ro("snapshot", &MomentInfo::snapshot)
+      .def_prop_ro("time_us",
+                   [](const MomentInfo& self) { return self.time.time_since_epoch() / 1us; });
 
   nb::class_<ReaderStats>(module, "ReaderStats")
       .def_ro("reads", &ReaderStats::reads)

@@ -74,7 +74,8 @@ void BindTransaction(nb::module_& module) {
       .def("create_array", AddEdit<edit::CreateArray, ArraySpec>)
       .def("create_group", AddEdit<edit::CreateGroup, Name, Attributes>)
       .def("remove", AddEdit<edit::Remove, Name>)
-      .def("rename", AddEdit<edit::Rename, Name, Name>)
+      .def("rename", AddEdit<edit::Rename, Name, Name, bool>, nb::arg(), nb::arg(),
+           nb::arg("replace") = false)
       .def("set_attributes", AddEdit<edit::SetAttributes, Id, Name, Attributes, std::vector<Name>>)
       .def("resize", AddEdit<edit::Resize, Id, std::vector<std::int64_t>>)
       .def("drop", [](Transaction& self, const ArrayInfo& array, Step start,

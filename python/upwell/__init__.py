@@ -7,6 +7,7 @@ from upwell._array import Array
 from upwell._cluster import Cluster, connect, open_archive
 from upwell._collective import Collective
 from upwell._group import Group
+from upwell._history import PastMoment, SnapshotOrigin
 from upwell._layouts import Layout
 from upwell._local import local_cluster
 from upwell._stats import ReaderStats
@@ -70,8 +71,10 @@ __all__ = [
     "OutOfRange",
     "OutcomeUnknown",
     "Part",
+    "PastMoment",
     "PermissionDenied",
     "ReaderStats",
+    "SnapshotOrigin",
     "StorageError",
     "TimedOut",
     "Transaction",

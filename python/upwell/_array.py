@@ -8,6 +8,7 @@ import uuid
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from datetime import timedelta
 from numbers import Number
 from typing import Any, NoReturn, Self
 
@@ -20,6 +21,7 @@ from upwell._commit import Draft, after_commit, commit
 from upwell._dates import DatesOrSteps, as_steps
 from upwell._declaring import checked_count, is_finished
 from upwell._fills import fill_of
+from upwell._history import keep_history
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
 from upwell._layouts import Layout, layout_chunks
 from upwell._session import Session
@@ -184,6 +186,10 @@ class Array:
         labels, keys = itertools.tee(_streams.sweep_keys(self._native.refresh(), selection))
         blocks = self.stream(key for _, key in keys)
         return zip((label for label, _ in labels), blocks, strict=True)
+
+    def keep_history(self, time: str | timedelta | None) -> None:
+        """Says for how long its changes can be undone, as in "7d". None keeps none, and purges."""
+        keep_history(self._session, self._ref, time)
 
     def snapshot(self, name: str | None = None) -> "Array":
         """A handle to this version. With a name, it lasts until `Cluster.delete_snapshot`."""

@@ -11,10 +11,12 @@ from upwell._array import Array
 from upwell._catalog import join
 from upwell._collective import Collective
 from upwell._group import Group, Namespace
+from upwell._history import SnapshotOrigin, origin_of
 from upwell._session import Endpoint, Session
 from upwell._steps import wait_limit
 from upwell._transaction import Part, holding_parts
 from upwell._viewer import ADDRESS_PREFIX, Moment, open_viewer, viewer_at
+from upwell.errors import NotFound
 
 URL_SCHEME = "upwell://"
 
@@ -91,6 +93,13 @@ class Cluster(Namespace):
     def snapshots(self) -> list[str]:
         """The names of the lasting snapshots."""
         return [info.name for info in self._session.client.list_snapshots() if info.lasting]
+
+    def snapshot_origin(self, name: str) -> SnapshotOrigin:
+        """Who took the snapshot of that name, and when."""
+        for info in self._session.client.list_snapshots():
+            if info.name == name:
+                return origin_of(info)
+        raise NotFound(f"there is no snapshot named {name!r}")
 
     def delete_snapshot(self, name: str) -> None:
         self._session.writer().open_snapshot(name).release()

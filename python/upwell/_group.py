@@ -4,6 +4,7 @@ import builtins
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
+from datetime import timedelta
 from typing import Any, Self
 
 from numpy.typing import DTypeLike
@@ -16,6 +17,7 @@ from upwell._commit import Draft, after_commit, commit
 from upwell._dates import DatesOrSteps, as_dates
 from upwell._declaring import checked_count, checked_dim, checked_patterns, cycle_rule, is_finished
 from upwell._growing import append_to_all, covered_runs, dim_to_append
+from upwell._history import PastMoment, When, find_moment, history_of, keep_history
 from upwell._session import Session
 from upwell._spec import Chunks, make_spec
 from upwell._steps import checked_step, steps_to_drop, wait_limit
@@ -70,10 +72,24 @@ class Namespace:
             stored[_native.STEPS_KEY] = checked_dim(steps)
         return Group(self._session, self._session.writer().create_group(path, stored))
 
-    def open(self, name: str, *, read_only: bool = False, snapshot: str | None = None) -> Any:
-        """The `Array` or `Group` of that name, as it is now or in a named snapshot."""
+    def open(
+        self,
+        name: str,
+        *,
+        read_only: bool = False,
+        snapshot: str | None = None,
+        at: When | None = None,
+    ) -> Any:
+        """The `Array` or `Group` of that name: as it is now, in a named snapshot, or `at` one of
+        the moments of its `history`. A time stands for the first moment since then."""
         path = join(self._ref, name)
         session = self._session if snapshot is None else self._session.at(snapshot)
+        if at is not None:
+            if session.snapshot is not None:
+                raise ValueError("a snapshot has no history; give at= to a live handle, alone")
+            if (moment := find_moment(session, path, at)) is None:
+                return self.open(name).snapshot()
+            session = replace(session, snapshot=session.client.open_moment(moment))
         session = replace(session, read_only=session.read_only or read_only, temporary=False)
         try:
             return Array(session, session.open_array(path))
@@ -89,13 +105,34 @@ class Namespace:
         return [name for name in names if hidden or not name.startswith(".")]
 
     def delete(self, name: str) -> None:
-        """Removes an array, or a group with all below it. Snapshots keep what they hold."""
+        """Removes an array, or a group with all below it. `revert` brings it back."""
         path = join(self._ref, name)
         commit(self._session, lambda draft: draft.edits.remove(path))
 
-    def rename(self, old: str, new: str) -> None:
+    def rename(self, old: str, new: str, *, replace: bool = False) -> None:
+        """With `replace`, the same commit deletes whatever has the new name."""
         paths = join(self._ref, old), join(self._ref, new)
-        commit(self._session, lambda draft: draft.edits.rename(*paths))
+        commit(self._session, lambda draft: draft.edits.rename(*paths, replace))
+
+    def history(self, name: str | None = None) -> builtins.list[PastMoment]:
+        """The moments just before something was overwritten or removed, newest first. The name
+        may have been deleted. Without one, they are those of everything below."""
+        return history_of(self._session, self._ref if name is None else join(self._ref, name))
+
+    def revert(self, name: str, at: When) -> None:
+        """Makes the name, with all below it, what `open(name, at=at)` shows.
+
+        That is one commit, which has a moment of its own, and so can be undone.
+        """
+        path, client = join(self._ref, name), self._session.writer()
+        if (moment := find_moment(self._session, path, at)) is None:
+            self._session.list(path, levels=0, missing_ok=False)
+        else:
+            client.revert(path, moment)
+
+    def purge(self, name: str) -> None:
+        """Frees what only history holds of the name, for good."""
+        self._session.writer().purge(join(self._ref, name))
 
     def transaction(self) -> Transaction:
         return Transaction(self._session)
@@ -143,6 +180,10 @@ class Group(Namespace):
             commit(self._session, lambda d: d.edits.set_attributes(0, self._ref, values, erase))
 
         return Attributes(lambda: self._contents(levels=0).attributes, change)
+
+    def keep_history(self, time: str | timedelta | None) -> None:
+        """Says for how long its changes can be undone, as in "7d". None keeps none, and purges."""
+        keep_history(self._session, self._ref, time)
 
     def snapshot(self, name: str | None = None) -> "Group":
         """A handle to this version of all below. With a name, it lasts until it is deleted."""

@@ -185,6 +185,12 @@ upwell_code upwell_rename(const upwell_cluster* cluster, const char* from, const
                 [&] { return cluster->cluster.Commit({.edits = {edit::Rename{from, to}}}); });
 }
 
+upwell_code upwell_replace(const upwell_cluster* cluster, const char* from, const char* to) {
+  return Report({cluster, from, to}, [&] {
+    return cluster->cluster.Commit({.edits = {edit::Rename{from, to, /*replace=*/true}}});
+  });
+}
+
 upwell_code upwell_wait_for_name(const upwell_cluster* cluster, const char* name,
                                  double timeout_s) {
   return Report({cluster, name}, [&]() -> Status {

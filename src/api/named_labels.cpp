@@ -100,7 +100,10 @@ void NamedLabels::NoteEdits(const std::vector<Edit>& edits) {
     return create != nullptr ? NamesLabels(create->spec.attributes)
                              : std::holds_alternative<edit::Rename>(edit);
   };
-  if (std::ranges::none_of(edits, may_name_labels)) return;
+  if (std::ranges::any_of(edits, may_name_labels)) Forget();
+}
+
+void NamedLabels::Forget() {
   answers_.With([](auto& answers) {
     for (auto& [array, answer] : answers) answer.reset();
   });

@@ -19,6 +19,7 @@ class NamedLabels {
 
   // Call once these have been committed.
   void NoteEdits(const std::vector<Edit>& edits);
+  void Forget();
 
  private:
   Task<Result<bool>> IsLabel(Client& client, const BoxWrite& write, const ArrayEntry& known);

@@ -21,6 +21,8 @@ inline constexpr std::int64_t kMaxAttributeBytes = 512 * kKiB;
 inline constexpr std::int64_t kMaxCatalogBytes = 512 * kMiB;
 // Of what has been changed or deleted, and only snapshots still see. Past it, none can be taken.
 inline constexpr std::int64_t kMaxHistoryBytes = 512 * kMiB;
+// Past it, the oldest go.
+inline constexpr std::int64_t kMaxMoments = 10'000;
 // That one user, or the token of one role, has open.
 inline constexpr std::int64_t kMaxUnnamedSnapshots = 20'000;
 

@@ -96,6 +96,17 @@ class PersistentMap {
     }
     return found;
   }
+  // How many keys are below this one.
+  std::int64_t CountBefore(const Key& key) const {
+    std::int64_t count = 0;
+    for (const Node* node = root_.get(); node != nullptr;) {
+      const bool before = node->entry.first < key;
+      if (before) count += 1 + CountOf(node->left);
+      node = (before ? node->right : node->left).get();
+    }
+    return count;
+  }
+
   bool contains(const Key& key) const { return Get(key) != nullptr; }
   const Value& at(const Key& key) const {
     const Value* value = Get(key);
@@ -124,6 +135,14 @@ class PersistentMap {
   }
 
   void Set(Key key, Value value) { Insert(root_, {std::move(key), std::move(value)}); }
+  // Requires the key. The value is this map's alone, until the map is next copied or changed.
+  Value& Edit(const Key& key) {
+    Node* node = &Own(root_);
+    while (node->entry.first != key)
+      node = &Own(node->entry.first < key ? node->right : node->left);
+    return node->entry.second;
+  }
+
   // The key must not lie within this map.
   void Erase(const Key& key) {
     if (!contains(key)) return;
@@ -137,11 +156,14 @@ class PersistentMap {
     Link left = nullptr;
     Link right = nullptr;
     int height = 1;
+    int count = 1;  // With all below it.
   };
   using Side = Link Node::*;
 
   static int HeightOf(const Link& link) { return link ? link->height : 0; }
+  static int CountOf(const Link& link) { return link ? link->count : 0; }
   static void Measure(Node& node) {
+    node.count = 1 + CountOf(node.left) + CountOf(node.right);
     node.height = 1 + std::max(HeightOf(node.left), HeightOf(node.right));
   }
 

@@ -5,6 +5,7 @@
 
 #include <charconv>
 #include <cmath>
+#include <map>
 
 #include "base/status.h"
 
@@ -42,6 +43,20 @@ Result<std::int64_t> Whole(std::string_view text, double value) {
 }
 
 }  // namespace typed
+
+Result<Duration> ParseDuration(std::string_view text) {
+  static const auto& kUnits = *new std::map<std::string, Duration>{
+      {"us", 1us},       {"µs", 1us},    {"ms", 1ms},     {"msec", 1ms}, {"s", 1s},
+      {"sec", 1s},       {"second", 1s}, {"seconds", 1s}, {"m", 1min},   {"min", 1min},
+      {"h", 1h},         {"d", 24h},     {"day", 24h},    {"days", 24h}, {"minute", 1min},
+      {"minutes", 1min}, {"hour", 1h},   {"hours", 1h}};
+  const auto quantity = typed::Split(text);
+  if (quantity && quantity->number == 0 && quantity->unit.empty()) return Duration(0);
+  const auto unit = quantity ? kUnits.find(absl::AsciiStrToLower(quantity->unit)) : kUnits.end();
+  if (unit == kUnits.end()) return typed::NotA(text, "a duration", "20ms, 1.5s or 2min");
+  UPWELL_LET(nanoseconds, typed::Whole(text, quantity->number * unit->second.count()));
+  return Duration(nanoseconds);
+}
 
 Result<std::int64_t> ParseSize(std::string_view text) {
   const auto quantity = typed::Split(text);

@@ -1,4 +1,4 @@
-// Reads sizes as people type them.
+// Reads sizes and durations as people type them.
 #pragma once
 
 #include <cstdint>
@@ -6,14 +6,17 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
 #include "upwell/result.h"
 
 namespace upwell {
 
 // Takes "512MiB", "256 GB" or a bare number of bytes.
 Result<std::int64_t> ParseSize(std::string_view text);
+// Only zero needs no unit.
+Result<Duration> ParseDuration(std::string_view text);
 
-// The parts that rates and durations share.
+// The parts that rates share.
 namespace typed {
 
 struct Quantity {

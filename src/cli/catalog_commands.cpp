@@ -2,6 +2,7 @@
 #include "base/status.h"
 #include "cli/commands.h"
 #include "cli/declared_text.h"
+#include "cli/moment_option.h"
 #include "cli/target.h"
 #include "cli/value_text.h"
 #include "client/catalog/admin.h"
@@ -214,11 +215,15 @@ Status Snapshots(const Cluster& cluster, const Arguments& arguments) {
   }
   UPWELL_LET(snapshots, cluster.ListSnapshots());
   Json json = Json::array();
-  Table table = {{"NAME", "VERSION", "ENDS"}};
+  Table table = {{"NAME", "VERSION", "USER", "TAKEN", "ENDS"}};
   for (const SnapshotInfo& snapshot : snapshots) {
-    json.push_back(
-        {{"name", snapshot.name}, {"version", snapshot.version}, {"lasting", snapshot.lasting}});
-    table.push_back({snapshot.name, std::to_string(snapshot.version),
+    const std::string time = snapshot.time ? FormatUtc(*snapshot.time) : "-";
+    json.push_back({{"name", snapshot.name},
+                    {"version", snapshot.version},
+                    {"lasting", snapshot.lasting},
+                    {"user", snapshot.user},
+                    {"time", snapshot.time ? Json(time) : Json()}});
+    table.push_back({snapshot.name, std::to_string(snapshot.version), snapshot.user, time,
                      snapshot.lasting ? "when released" : "with its reader"});
   }
   fmt::print("{}", arguments.contains("json") ? Dump(json) + "\n" : FormatTable(table));

@@ -15,6 +15,7 @@ std::vector<Command> CatalogCommands();  // For arrays, groups and snapshots.
 std::vector<Command> CycleCommands();    // Wait for steps, publish them, and rename.
 std::vector<Command> DeclareCommands();  // Say what a group's calls cover.
 std::vector<Command> ExpiryCommands();   // Free steps, cycles and arrays.
+std::vector<Command> HistoryCommands();  // List changes, and undo them.
 std::vector<Command> LayoutCommands();   // For second layouts.
 std::vector<Command> AdminCommands();    // Move a cluster's data.
 std::vector<Command> UserCommands();     // Say who may use it.

@@ -36,7 +36,8 @@ Status Publish(const Cluster& cluster, const Arguments& arguments) {
 }
 
 Status Rename(const Cluster& cluster, const Arguments& arguments) {
-  return cluster.Commit({.edits = {edit::Rename{arguments.at("name"), arguments.at("new")}}});
+  return cluster.Commit({.edits = {edit::Rename{arguments.at("name"), arguments.at("new"),
+                                                arguments.contains("replace")}}});
 }
 
 }  // namespace
@@ -55,9 +56,13 @@ std::vector<Command> CycleCommands() {
       ClusterCommand("publish", "Say that a step of an array or a group is whole",
                      "upwell publish forecast/2027010600 --step 12",
                      {name, {"--step", "The index of the step", Option::kRequired}, dim}, Publish),
-      ClusterCommand("rename", "Give an array or a group a name that is not in use",
-                     "upwell rename scratch/run-7 forecast/2027010600",
-                     {name, {"NEW", "Its new name", Option::kRequired}}, Rename)};
+      ClusterCommand(
+          "rename", "Give an array or a group another name",
+          "upwell rename scratch/run-7 forecast/2027010600",
+          {name,
+           {"NEW", "Its new name", Option::kRequired},
+           {"--replace", "Delete whatever has that name, in the same commit", Option::kFlag}},
+          Rename)};
 }
 
 }  // namespace upwell

@@ -30,8 +30,8 @@ int main(int argc, char** argv) {
   std::vector<Command> commands;
   for (const auto family :
        {LocalCommands, DeployCommands, NodeCommands, WatchCommands, CatalogCommands, CycleCommands,
-        DeclareCommands, ExpiryCommands, LayoutCommands, AdminCommands, UserCommands, WarmCommands,
-        RecoverCommands, BackupCommands, ViewCommands, BenchCommands}) {
+        DeclareCommands, ExpiryCommands, HistoryCommands, LayoutCommands, AdminCommands,
+        UserCommands, WarmCommands, RecoverCommands, BackupCommands, ViewCommands, BenchCommands}) {
     std::ranges::move(family(), std::back_inserter(commands));
   }
   for (Command& command : commands) {

@@ -12,18 +12,19 @@ namespace {
 
 constexpr absl::CivilSecond kUnixEpoch(1970);
 
-// A day or a minute includes all of its seconds.
+using Period = std::pair<absl::Time, absl::Time>;
+
 template <typename Unit>
-std::optional<std::int64_t> LastSecondOf(const std::string& text) {
+std::optional<Period> PeriodOf(const std::string& text) {
   Unit unit;
   if (!absl::ParseCivilTime(text, &unit)) return std::nullopt;
   // The parser would carry February 30 over into March.
   if (absl::FormatCivilTime(unit) != text) return std::nullopt;
-  return absl::CivilSecond(unit + 1) - kUnixEpoch - 1;
+  return Period(absl::FromCivil(unit, absl::UTCTimeZone()),
+                absl::FromCivil(unit + 1, absl::UTCTimeZone()));
 }
 
-// Takes a time as ISO 8601 and `date` write it. Without a zone, it is in UTC.
-std::optional<std::int64_t> LastSecondOfTime(std::string text) {
+std::optional<Period> PeriodOfTime(std::string text) {
   std::ranges::replace(text, ' ', 'T');
   const std::size_t clock = text.find('T');
   std::int64_t ahead_s = 0;
@@ -38,21 +39,21 @@ std::optional<std::int64_t> LastSecondOfTime(std::string text) {
   const std::size_t fraction = text.find_last_not_of("0123456789");
   const bool has_fraction = fraction < text.size() - 1 && std::ranges::count(text, ':') == 2 &&
                             (text[fraction] == '.' || text[fraction] == ',');
-  auto last = LastSecondOf<absl::CivilSecond>(has_fraction ? text.substr(0, fraction) : text);
-  if (!last) last = LastSecondOf<absl::CivilMinute>(text);
-  if (!last) last = LastSecondOf<absl::CivilDay>(text);
-  return last ? std::optional(*last - ahead_s) : std::nullopt;
+  auto period = PeriodOf<absl::CivilSecond>(has_fraction ? text.substr(0, fraction) : text);
+  if (!period) period = PeriodOf<absl::CivilMinute>(text);
+  if (!period) period = PeriodOf<absl::CivilDay>(text);
+  if (!period) return std::nullopt;
+  absl::Duration into;
+  if (has_fraction) absl::ParseDuration("0." + text.substr(fraction + 1) + "s", &into);
+  return Period(period->first + into - absl::Seconds(ahead_s),
+                period->second - absl::Seconds(ahead_s));
 }
 
 Result<BackupMoment> ChooseMoment(const std::vector<BackupMoment>& moments, const std::string& at) {
   std::uint64_t version = 0;
   const bool is_version = absl::SimpleAtoi(at, &version);
-  const std::optional<std::int64_t> by_unix_s = LastSecondOfTime(at);
-  if (!is_version && !by_unix_s) {
-    return Error(Code::kInvalidArgument,
-                 "{:?} is not a moment; give a version, or a time in UTC such as 2027-01-05T06:00",
-                 at);
-  }
+  UPWELL_LET(period, is_version ? Period() : ParsePeriod(at));
+  const std::int64_t by_unix_s = absl::ToUnixSeconds(period.second) - 1;
   const BackupMoment* undated = nullptr;  // Unless an older one is too late, it may be the one.
   for (const BackupMoment& moment : moments) {
     if (is_version) {
@@ -76,6 +77,17 @@ Result<BackupMoment> ChooseMoment(const std::vector<BackupMoment>& moments, cons
 }
 
 }  // namespace
+
+Result<Period> ParsePeriod(const std::string& at) {
+  if (const auto period = PeriodOfTime(at)) return *period;
+  return Error(Code::kInvalidArgument,
+               "{:?} is not a moment; give a version, or a time in UTC such as 2027-01-05T06:00",
+               at);
+}
+
+std::string FormatUtc(std::chrono::system_clock::time_point time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromChrono(time), absl::UTCTimeZone());
+}
 
 Task<Result<OpenedMoment>> OpenMoment(HostRuntime& runtime, const Arguments& arguments,
                                       std::string key) {

@@ -1,5 +1,7 @@
-// `--at`, by which a command chooses one of a backup's moments.
+// `--at`, by which a command chooses a moment.
 #pragma once
+
+#include <absl/time/time.h>
 
 #include "config/arguments.h"
 #include "host/host_runtime.h"
@@ -10,6 +12,11 @@ namespace upwell {
 inline Option MomentOption() {
   return {"--at", "A moment's version, or the last one made by a time in UTC (the newest)"};
 }
+
+// The start and the end of a day, a minute or a second, as ISO 8601 and `date` write it. Without a
+// zone, it is in UTC.
+Result<std::pair<absl::Time, absl::Time>> ParsePeriod(const std::string& at);
+std::string FormatUtc(std::chrono::system_clock::time_point time);
 
 struct OpenedMoment {
   BackupMoment moment;

@@ -22,8 +22,6 @@ Result<Tier> ParseCacheTier(std::string_view text);
 // In bytes a second: a size with or without "/s", or bits as in "10Gbit/s" and "10Gbps".
 // "10Gb/s", in just that case, could be either and is refused.
 Result<std::int64_t> ParseRate(std::string_view text);
-// Only zero needs no unit.
-Result<Duration> ParseDuration(std::string_view text);
 
 // As in "1.5 GiB".
 std::string FormatSize(double bytes);

@@ -121,6 +121,10 @@ bool IsVariableOfGroup(const ArrayEntry& array) {
          std::string_view(array.spec.name).substr(slash + 1) != array.spec.order;
 }
 
+bool SnapshotEntry::Sees(const std::string& name) const {
+  return IsWithin(name, subject) && !(moment && LeavesOut(*moment, name));
+}
+
 std::shared_ptr<const ArrayEntry> Catalog::Find(ArrayId id) const {
   const auto* found = arrays.Get(id);
   return found == nullptr ? nullptr : *found;
@@ -131,18 +135,25 @@ std::shared_ptr<const ArrayEntry> Catalog::Find(ArrayId id, const SnapshotEntry&
   const FormerEntry* former = history_.At(id, snapshot.version);
   auto array = former != nullptr ? former->array : Find(id);
   // It may have been made since, or renamed into the subject.
-  const bool seen = array && IsWithin(array->spec.name, snapshot.subject) &&
+  const bool seen = array && snapshot.Sees(array->spec.name) &&
                     history_.At(array->spec.name, snapshot.version) == former;
   return seen ? array : nullptr;
+}
+
+std::shared_ptr<const ArrayEntry> Catalog::FindLatest(ArrayId id) const {
+  if (auto array = Find(id)) return array;
+  const auto* last = history_.by_id().Before({id, kLatest});
+  return last != nullptr && last->first.first == id ? last->second->array : nullptr;
 }
 
 std::shared_ptr<const ArrayEntry> Catalog::FindReadable(const ChunkKey& chunk) const {
   const auto keeps = [&chunk](const auto& array) { return array && array->HasCellsIn(chunk); };
   if (auto array = Find(chunk.array); keeps(array)) return array;
-  // Shapes only grow, so the newest has all of the chunk that any snapshot can read.
   std::shared_ptr<const ArrayEntry> widest;
   const auto consider = [&](const std::shared_ptr<const ArrayEntry>& array) {
-    if (keeps(array) && (!widest || array->shape_version > widest->shape_version)) widest = array;
+    if (keeps(array) &&
+        (!widest || array->InsideOf(chunk).cell_count() >= widest->InsideOf(chunk).cell_count()))
+      widest = array;
   };
   for (const FormerEntry* former = history_.At(chunk.array, Version{}); former != nullptr;
        former = history_.At(chunk.array, former->until)) {
@@ -161,11 +172,28 @@ const std::string& Catalog::LatestName(std::uint64_t id, const std::string& seen
 }
 
 void Catalog::Preserve(const std::string& name, Version version) {
+  PreserveFrom(*this, name, version);
+}
+
+void Catalog::PreserveFrom(const Catalog& before, const std::string& name, Version version) {
   if (!history_.IsSeen(name)) return;
-  const ArrayId* id = names.Get(name);
-  const auto* group = groups.Get(name);
-  history_.Add(
-      {name, version, id != nullptr ? Find(*id) : nullptr, group != nullptr ? *group : nullptr});
+  const ArrayId* id = before.names.Get(name);
+  const auto* group = before.groups.Get(name);
+  history_.Add({name, version, id != nullptr ? before.Find(*id) : nullptr,
+                group != nullptr ? *group : nullptr});
+}
+
+void Catalog::PreserveSince(const Catalog& before, Version version) {
+  const auto of_array = [&](ArrayId /*id*/, const auto& array) {
+    PreserveFrom(before, array->spec.name, version);
+  };
+  const auto of_group = [&](const std::string& name, const auto& /*attributes*/) {
+    PreserveFrom(before, name, version);
+  };
+  before.arrays.ForEachNotIn(arrays, of_array);
+  arrays.ForEachNotIn(before.arrays, of_array);
+  before.groups.ForEachNotIn(groups, of_group);
+  groups.ForEachNotIn(before.groups, of_group);
 }
 
 void Catalog::Put(std::shared_ptr<const ArrayEntry> entry) {
@@ -207,15 +235,18 @@ void Catalog::PutGroup(const std::string& name, std::shared_ptr<const Attributes
 
 void Catalog::PutSnapshot(const std::string& name, std::shared_ptr<const SnapshotEntry> snapshot) {
   const auto charge = [&](const SnapshotEntry& entry, std::int64_t sign) {
-    snapshot_bytes_[entry.lasting ? 1 : 0] += sign * ChargeFor(name, entry);
+    (entry.moment ? moment_bytes_ : snapshot_bytes_[entry.lasting ? 1 : 0]) +=
+        sign * ChargeFor(name, entry);
     digest_ += sign * DigestOf(name, entry);
     if (!entry.lasting) AddTo(unnamed_snapshots_, entry.owner, sign);
     if (entry.copy) {
       copies_ += sign;
     } else if (sign > 0) {
-      history_.AddSnapshot(entry.subject, entry.version);
-    } else {
-      history_.RemoveSnapshot(entry.subject, entry.version);
+      history_.AddSnapshot(entry.subject, entry.version, entry.moment);
+      if (entry.moment) moments_.Set({entry.version, entry.subject}, snapshot);
+    } else if (!entry.moment || !snapshot) {  // A moment that is revised keeps what it sees.
+      history_.RemoveSnapshot(entry.subject, entry.version, entry.moment != nullptr);
+      if (entry.moment) moments_.Erase({entry.version, entry.subject});
     }
   };
   if (const auto* old = snapshots.Get(name)) charge(**old, -1);
@@ -239,17 +270,20 @@ bool Catalog::ForEachBelow(const std::string& name, const SnapshotEntry* snapsho
   const auto former_of = [&](const std::string& edited) {
     return looks_back ? history_.At(edited, snapshot->version) : nullptr;
   };
+  const auto visit_seen = [&](const NamedEntry& entry) {
+    return (looks_back && !snapshot->Sees(entry.name)) || visit(entry);
+  };
   const auto group = [&](const auto& entry) {
-    return former_of(entry.first) != nullptr || visit({entry.first, nullptr, entry.second});
+    return former_of(entry.first) != nullptr || visit_seen({entry.first, nullptr, entry.second});
   };
   const auto array = [&](const auto& entry) {
     return former_of(entry.first) != nullptr ||
-           visit({entry.first, source.arrays.at(entry.second), nullptr});
+           visit_seen({entry.first, source.arrays.at(entry.second), nullptr});
   };
   const auto former = [&](const auto& entry) {
     const FormerEntry& then = *entry.second;
     return former_of(then.name) != &then || (!then.array && !then.group) ||
-           visit({then.name, then.array, then.group});
+           visit_seen({then.name, then.array, then.group});
   };
   return Walk(source.groups, top, levels, group) && Walk(source.names, top, levels, array) &&
          (!looks_back || Walk(history_.by_name(), top, levels, former));

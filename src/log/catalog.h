@@ -76,6 +76,8 @@ struct ArrayEntry {
   std::uint64_t window_group = 0;
   bool own_window = false;  // No group's call changes `retained_steps`.
   Version marked_at{};  // If it is rounded, the record that last gave it a marker of missing cells.
+  // The last revert. Only that shrinks a shape, brings dropped steps back, or a deleted array.
+  Version reverted_at{};
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;
@@ -117,10 +119,13 @@ class Catalog {
   PersistentMap<std::string, std::shared_ptr<const SnapshotEntry>> snapshots;
   EndedNames ended_names;
 
+  bool Has(const std::string& name) const { return names.contains(name) || groups.contains(name); }
   // Null if there is none.
   std::shared_ptr<const ArrayEntry> Find(ArrayId id) const;
   // As one of this catalog's snapshots sees it.
   std::shared_ptr<const ArrayEntry> Find(ArrayId id, const SnapshotEntry& snapshot) const;
+  // The present one, or else the newest that a snapshot sees.
+  std::shared_ptr<const ArrayEntry> FindLatest(ArrayId id) const;
   // The chunk's array in the present, or else in a snapshot. Null if all have freed the chunk.
   std::shared_ptr<const ArrayEntry> FindReadable(const ChunkKey& chunk) const;
   // The name by which rights go, for an array or group that a snapshot knows as `seen`: its present
@@ -130,6 +135,10 @@ class Catalog {
   // Keeps what the name stands for, if a snapshot sees that. Call it before an edit of that
   // version.
   void Preserve(const std::string& name, Version version);
+  // The same afterwards, for a snapshot that was added later. `before` is what the edits met.
+  void PreserveSince(const Catalog& before, Version version);
+  // Call once some moments have left the name out.
+  void ForgetUnseen(const std::string& name) { history_.ForgetUnseen(name); }
   // Each replaces what had that id or name. A null group or snapshot only removes it.
   void Put(std::shared_ptr<const ArrayEntry> entry);
   void PutGroup(const std::string& name, std::shared_ptr<const Attributes> attributes);
@@ -146,6 +155,8 @@ class Catalog {
                     const std::function<bool(const NamedEntry&)>& visit) const;
 
   const CatalogHistory& history() const { return history_; }
+  // The snapshots that are moments, by version and subject. See log/moments.h.
+  const auto& moments() const { return moments_; }
   const PersistentMap<ArrayId, bool>& with_layouts() const { return with_layouts_; }
   // By id. See log/references.h.
   const PersistentMap<std::uint64_t, std::string>& group_names() const { return group_names_; }
@@ -160,6 +171,7 @@ class Catalog {
   // What counts against `kMaxCatalogBytes`: its arrays and groups, and apart its snapshots.
   std::int64_t charge_bytes() const { return charge_bytes_; }
   std::int64_t snapshot_bytes(bool lasting) const { return snapshot_bytes_[lasting ? 1 : 0]; }
+  std::int64_t moment_bytes() const { return moment_bytes_; }  // They do not count against it.
 
   // Requires one of its arrays. Whether another in its group gives a dimension another length.
   bool DisagreesWithGroup(const ArraySpec& spec) const;
@@ -172,6 +184,7 @@ class Catalog {
   }
 
  private:
+  void PreserveFrom(const Catalog& before, const std::string& name, Version version);
   void CountDims(const ArrayEntry& array, std::int64_t change);
 
   CatalogHistory history_;
@@ -183,6 +196,8 @@ class Catalog {
   std::int64_t copies_ = 0;                                     // Snapshots that have one.
   std::int64_t charge_bytes_ = 0;
   std::array<std::int64_t, 2> snapshot_bytes_{};
+  PersistentMap<std::pair<Version, std::string>, std::shared_ptr<const SnapshotEntry>> moments_;
+  std::int64_t moment_bytes_ = 0;
   // By group, dimension and length: how many arrays share it.
   PersistentMap<std::tuple<std::string, std::string, std::int64_t>, std::int64_t> dim_lengths_;
   decltype(dim_lengths_) running_;  // The same for the arrays of `IsRunning`.
@@ -197,6 +212,11 @@ struct SnapshotEntry {
   std::uint64_t release_key = 0;
   // One that was taken at level 1 has this instead of a subject, and no part in the history.
   std::shared_ptr<const Catalog> copy;
+  std::int64_t time_us = 0;                       // From level 5 on: when it was taken, since 1970.
+  std::shared_ptr<const pb::Moment> moment = {};  // Null if a user took it.
+
+  // Whether the name is within its subject, and not left out.
+  bool Sees(const std::string& name) const;
 };
 
 }  // namespace upwell

@@ -106,6 +106,16 @@ Status CatalogDraft::Delete(const std::string& name) {
   return {};
 }
 
+void CatalogDraft::TakeOut(const std::string& name, bool deletes) {
+  catalog_.Preserve(name, state_.version);
+  const ArrayId* array = catalog_.names.Get(name);
+  const std::uint64_t id = array != nullptr ? Raw(*array) : GroupIdIn(*catalog_.groups.at(name));
+  array != nullptr ? catalog_.Remove(*array) : catalog_.PutGroup(name, nullptr);
+  if (deletes) NoteDeleted(id, name);
+  extracted_.insert(name);
+  EndName(name);
+}
+
 void CatalogDraft::NoteDeleted(std::uint64_t id, const std::string& name) {
   if (state_.level >= Level::kRelease04) catalog_.NoteDeleted(id, name);
 }

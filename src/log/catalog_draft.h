@@ -43,6 +43,8 @@ class CatalogDraft {
   Status Modify(std::uint64_t id, const Revision& change);
   Result<Subtree> Extract(const std::string& name);
   Status Delete(const std::string& name);
+  // Requires the array or group, and leaves what is below it. Unless it `deletes`, put it back.
+  void TakeOut(const std::string& name, bool deletes);
   void NoteDeleted(std::uint64_t id, const std::string& name);
   void EndName(const std::string& name, EndedNames::Of kind = EndedNames::Of::kArrayOrGroup);
 

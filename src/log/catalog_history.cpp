@@ -25,16 +25,42 @@ ArrayId GroupIdOf(const FormerEntry& former) {
 
 }  // namespace
 
-void CatalogHistory::AddSnapshot(const std::string& subject, Version version) {
-  snapshots_.Set({subject, version}, true);
+std::uint64_t FormerEntry::id() const { return Raw(array ? array->id() : GroupIdOf(*this)); }
+
+bool LeavesOut(const pb::Moment& moment, const std::string& name) {
+  if (moment.left_out().empty()) return false;
+  for (std::string above = name; !above.empty(); above = ParentOf(above)) {
+    if (std::binary_search(moment.left_out().begin(), moment.left_out().end(), above)) return true;
+  }
+  return false;
 }
 
-void CatalogHistory::RemoveSnapshot(const std::string& subject, Version version) {
-  snapshots_.Erase({subject, version});
+void CatalogHistory::AddSnapshot(const std::string& subject, Version version,
+                                 std::shared_ptr<const pb::Moment> moment) {
+  if (!snapshots_.contains({subject, version})) snapshots_.Set({subject, version}, {});
+  Viewers& viewers = snapshots_.Edit({subject, version});
+  viewers.has_snapshot |= !moment;
+  if (moment) viewers.moment = std::move(moment);
+}
+
+void CatalogHistory::RemoveSnapshot(const std::string& subject, Version version, bool is_moment) {
+  Viewers& viewers = snapshots_.Edit({subject, version});
+  viewers.has_snapshot &= is_moment;
+  const auto moment = is_moment ? std::exchange(viewers.moment, nullptr) : nullptr;
+  if (!viewers.has_snapshot && !viewers.moment) snapshots_.Erase({subject, version});
+  const auto sees_as_much = [&moment](const Viewers& others) {
+    return others.has_snapshot ||
+           std::ranges::all_of(others.moment->left_out(), [&moment](const std::string& name) {
+             return moment && LeavesOut(*moment, name);
+           });
+  };
   // Whatever this one saw that lasted until the next snapshot of its subject, that one sees too.
   const auto next = snapshots_.lower_bound({subject, version});
-  const Version stop =
-      next != snapshots_.end() && next->first.first == subject ? next->first.second : kLatest;
+  const bool has_next =
+      next != snapshots_.end() && next->first.first == subject && sees_as_much(next->second);
+  // A moment is old when it ends, so most of the later entries are other subjects'.
+  if (is_moment && !has_next) return ForgetUnseen(subject);
+  const Version stop = has_next ? After(next->first.second) : kLatest;
   std::vector<Entry> unseen;
   for (auto entry = by_until_.lower_bound({version, ""});
        entry != by_until_.end() && entry->first.first < stop; ++entry) {
@@ -43,6 +69,19 @@ void CatalogHistory::RemoveSnapshot(const std::string& subject, Version version)
       unseen.push_back(entry->second);
     }
   }
+  for (const Entry& former : unseen) Remove(*former);
+}
+
+void CatalogHistory::ForgetUnseen(const std::string& name) {
+  std::vector<Entry> unseen;
+  const auto look = [&](const std::string& first, const std::string& stop) {
+    for (auto entry = by_name_.lower_bound({first, Version{}});
+         entry != by_name_.end() && entry->first.first < stop; ++entry) {
+      if (!NewestViewer(entry->first.first, entry->first.second)) unseen.push_back(entry->second);
+    }
+  };
+  look(name, name + '\0');
+  look(name + '/', name + char{'/' + 1});
   for (const Entry& former : unseen) Remove(*former);
 }
 
@@ -76,7 +115,10 @@ void CatalogHistory::NoteDeleted(std::uint64_t id, const std::string& name) {
       entries.push_back(entry->second);
     }
   }
-  if (std::ranges::all_of(entries, [&](const Entry& entry) { return entry->name == name; })) return;
+  if (std::ranges::all_of(entries, [&](const Entry& entry) {
+        return entry->name == name && entry->last_name.empty();
+      }))
+    return;
   for (const Entry& entry : entries) {
     Remove(*entry);
     Add({entry->name, entry->until, entry->array, entry->group, name});
@@ -102,7 +144,14 @@ std::optional<Version> CatalogHistory::NewestViewer(const std::string& name, Ver
   std::optional<Version> newest;
   for (std::string subject = name;; subject = ParentOf(subject)) {
     const auto* snapshot = snapshots_.Before({subject, until});
-    if (snapshot != nullptr && snapshot->first.first == subject) {
+    const auto is_of_subject = [&] {
+      return snapshot != nullptr && snapshot->first.first == subject;
+    };
+    while (is_of_subject() && !snapshot->second.has_snapshot &&
+           LeavesOut(*snapshot->second.moment, name)) {
+      snapshot = snapshots_.Before(snapshot->first);
+    }
+    if (is_of_subject()) {
       newest = std::max(newest.value_or(Version{}), snapshot->first.second);
     }
     if (subject.empty()) break;

@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "base/persistent_map.h"
+#include "log/history.pb.h"
 #include "upwell/array_spec.h"
 
 namespace upwell {
@@ -22,7 +23,12 @@ struct FormerEntry {
   std::shared_ptr<const Attributes> group;
   // From level 4 on: what it was called when it was deleted, if it had been renamed before.
   std::string last_name = {};
+
+  std::uint64_t id() const;  // Of the array or group. Zero for neither.
 };
+
+// Whether the name is, or lies in, one that the moment does not keep.
+bool LeavesOut(const pb::Moment& moment, const std::string& name);
 
 // A snapshot copies nothing. It is a version and a subject, the name of an array or a group. The
 // first edit of a name that some snapshot sees leaves the name's former entry here, and that goes
@@ -36,9 +42,13 @@ class CatalogHistory {
   using ByName = PersistentMap<std::pair<std::string, Version>, Entry>;
   using ById = PersistentMap<std::pair<ArrayId, Version>, Entry>;
 
-  // No two snapshots, and no snapshot and edit, may have the same version.
-  void AddSnapshot(const std::string& subject, Version version);
-  void RemoveSnapshot(const std::string& subject, Version version);
+  // A snapshot sees the edits of its own version. A subject may have one moment and one other
+  // snapshot of each version. Adding a moment again replaces it.
+  void AddSnapshot(const std::string& subject, Version version,
+                   std::shared_ptr<const pb::Moment> moment);
+  void RemoveSnapshot(const std::string& subject, Version version, bool is_moment);
+  // Removes the entries at and below the name that no snapshot sees.
+  void ForgetUnseen(const std::string& name);
 
   // Whether some snapshot sees what the name stands for now. If so, `Add` that before an edit.
   bool IsSeen(const std::string& name) const { return NewestViewer(name, kLatest).has_value(); }
@@ -62,9 +72,14 @@ class CatalogHistory {
   std::uint64_t digest() const { return digest_; }
 
  private:
+  struct Viewers {
+    bool has_snapshot = false;
+    std::shared_ptr<const pb::Moment> moment;
+  };
+
   void Remove(const FormerEntry& former);
 
-  PersistentMap<std::pair<std::string, Version>, bool> snapshots_;  // By subject.
+  PersistentMap<std::pair<std::string, Version>, Viewers> snapshots_;  // By subject.
   ByName by_name_;
   ById by_id_;
   ById groups_by_id_;  // Groups take their ids from the same counter as arrays.

@@ -44,13 +44,21 @@ std::int64_t ChargeFor(const std::string& group, const Attributes& attributes) {
 
 std::int64_t ChargeFor(const std::string& name, const SnapshotEntry& snapshot) {
   return kEntryOverheadBytes + std::ssize(name) + std::ssize(snapshot.subject) +
-         (snapshot.copy ? snapshot.copy->charge_bytes() : 0);
+         (snapshot.copy ? snapshot.copy->charge_bytes() : 0) +
+         (snapshot.moment ? static_cast<std::int64_t>(snapshot.moment->ByteSizeLong()) : 0);
 }
 
 std::int64_t ChargeFor(const FormerEntry& former) {
   if (former.array) return ChargeFor(*former.array) + std::ssize(former.last_name);
   return ChargeFor(former.name, former.group ? *former.group : Attributes()) +
          std::ssize(former.last_name);
+}
+
+std::int64_t LeastChargeBelow(const Catalog& catalog, const std::string& group) {
+  const auto count = [&group](const auto& entries) {
+    return entries.CountBefore(group + char{'/' + 1}) - entries.CountBefore(group + '/');
+  };
+  return kEntryOverheadBytes * (count(catalog.names) + count(catalog.groups));
 }
 
 Status CheckLastingSize(const Catalog& catalog, Level level, std::int64_t grace_bytes) {

@@ -51,7 +51,9 @@ Status AddEntries(const pb::Catalog& entries, Catalog& catalog) {
                         .lasting = snapshot.lasting(),
                         .subject = snapshot.subject(),
                         .owner = snapshot.owner(),
-                        .release_key = snapshot.release_key()};
+                        .release_key = snapshot.release_key(),
+                        .time_us = snapshot.time_us()};
+    if (snapshot.has_moment()) entry.moment = std::make_shared<const pb::Moment>(snapshot.moment());
     if (snapshot.has_copy()) {
       UPWELL_LET(copy, Decode(snapshot.copy()));
       entry.copy = std::make_shared<const Catalog>(std::move(copy));

@@ -37,19 +37,25 @@ std::string FinishOf(const Catalog& catalog, const std::string& cycle) {
   return (*group)->contains(kFinishedKey) ? (*group)->at(kFinishedKey) : "";
 }
 
-Status SetFinish(CatalogDraft& draft, const std::string& cycle, const std::string& finish) {
+// An empty value erases it.
+Status MarkCycle(CatalogDraft& draft, const std::string& cycle, const std::string& key,
+                 const std::string& value) {
   const ArrayId* array = draft.now().names.Get(cycle);
   if (array == nullptr) {
-    draft.SetInGroup(cycle, kFinishedKey, finish.empty() ? std::nullopt : std::optional(finish));
+    draft.SetInGroup(cycle, key, value.empty() ? std::nullopt : std::optional(value));
     return {};
   }
-  return draft.Revise(Raw(*array), [&finish](ArrayEntry& entry) {
+  return draft.Revise(Raw(*array), [&](ArrayEntry& entry) {
     Attributes attributes = entry.attributes.Unpack();
-    attributes.erase(kFinishedKey);
-    if (!finish.empty()) attributes[kFinishedKey] = finish;
+    attributes.erase(key);
+    if (!value.empty()) attributes[key] = value;
     entry.attributes = PackedAttributes(attributes);
     return Status();
   });
+}
+
+Status SetFinish(CatalogDraft& draft, const std::string& cycle, const std::string& finish) {
+  return MarkCycle(draft, cycle, kFinishedKey, finish);
 }
 
 // The rule by which the name is a cycle, if it is one.
@@ -266,6 +272,23 @@ Result<std::set<std::string>> NoteFinishedCycles(CatalogDraft& draft,
       groups.insert(ParentOf(cycle));
   }
   return groups;
+}
+
+Status SpareRevertedCycles(CatalogDraft& draft, const std::string& name) {
+  std::set<std::string> names;
+  for (std::string above = name; !above.empty(); above = ParentOf(above)) names.insert(above);
+  const auto add_if_back = [&](const std::string& child) {
+    if (!draft.before().Has(child) && draft.KeepsGroup(ParentOf(child))) names.insert(child);
+  };
+  std::ranges::for_each(draft.edited_groups(), add_if_back);
+  for (const auto& array : draft.EditedArrays()) add_if_back(array->spec.name);
+  for (const std::string& cycle : names) {
+    if (RuleOver(draft.now(), cycle) &&
+        draft.now().groups.at(ParentOf(cycle))->contains(kRetainedCyclesKey)) {
+      UPWELL_TRY(MarkCycle(draft, cycle, kKeptKey, "true"));
+    }
+  }
+  return {};
 }
 
 std::vector<std::string> ExpiredCyclesOf(const Catalog& catalog, const std::string& group) {

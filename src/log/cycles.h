@@ -24,6 +24,10 @@ Result<std::set<std::string>> NoteFinishedCycles(CatalogDraft& draft,
                                                  const std::set<std::string>& declaring,
                                                  const std::set<std::string>& regrouped);
 
+// Marks as restored the cycles that a revert of `name` has brought back to a group that retains
+// only some, and the one that the name is or lies in.
+Status SpareRevertedCycles(CatalogDraft& draft, const std::string& name);
+
 // The whole names of the cycles that the group is not to keep.
 std::vector<std::string> ExpiredCyclesOf(const Catalog& catalog, const std::string& group);
 

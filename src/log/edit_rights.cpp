@@ -55,6 +55,9 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
                  : rights.CheckWrite(edit.set_attributes().group());
     case pb::Edit::kDeclare:
       return rights.CheckWrite(edit.declare().name());
+    case pb::Edit::kHistory:
+      if (edit.history().has_expire() || edit.history().has_forget_through()) break;
+      return rights.CheckWrite(edit.history().name());
     case pb::Edit::kResize:
       return CheckWrite(rights, catalog, edit.resize().array());
     case pb::Edit::kDrop:

@@ -15,6 +15,7 @@
 #include "log/layout_rules.h"
 #include "log/level4/ending.h"
 #include "log/level4/lateness.h"
+#include "log/moments.h"
 #include "log/references.h"
 #include "log/rounding_rules.h"
 #include "log/source_rules.h"
@@ -29,6 +30,13 @@ constexpr std::uint64_t kShardOffsetStep = 7919;
 constexpr std::int64_t kMaxCopiedBytes = 64 * kMiB;
 // A drop may add a run of steps, and must work in a full catalog too.
 constexpr std::int64_t kDropGraceBytes = kMiB;
+
+Status CheckCopied(std::int64_t bytes) {
+  if (bytes <= kMaxCopiedBytes) return {};
+  return Error(Code::kLimitExceeded,
+               "the edits of one commit may rewrite {} MiB of names and attributes; split it",
+               kMaxCopiedBytes / kMiB);
+}
 
 Status MarkUnlabelled(ArrayEntry& array, const pb::Edit::Take& take) {
   const std::int64_t stop = std::min(take.stop(), array.spec.shape[array.layout->order_dim]);
@@ -73,21 +81,26 @@ class Editor {
     } else if (!edit.has_remove() && !edit.has_release_snapshot() &&
                !edit.has_release_snapshot_by_name() && !edit.has_add_user() &&
                !edit.has_revoke_user() && !edit.has_resume_user() && !edit.has_remove_layout() &&
-               !edit.has_note_served()) {
+               !edit.has_note_served() && !edit.has_history()) {
       may_grow_ = true;
     }
     if (edit.has_release_snapshot()) UPWELL_TRY(CheckStillThere(edit.release_snapshot()));
     UPWELL_TRY(CheckRights(rights_, catalog_, edit));
     if (state_.level >= Level::kRelease03) UPWELL_TRY(CheckPlaces(rights_, edit.attach()));
+    // Every node would stand still for seconds, only to refuse it.
+    if (edit.has_rename() && IsDeclared())
+      UPWELL_TRY(CheckCopied(LeastChargeBelow(catalog_, edit.rename().from())));
     UPWELL_TRY(Dispatch(edit));
+    if (edit.has_history()) return {};  // Whatever could be deleted can be brought back.
     if (IsDeclared()) UPWELL_TRY(datasets_.Follow(edit, result_.created));
-    if (draft_.copied_bytes() + snapshot_bytes_ <= kMaxCopiedBytes) return {};
-    return Error(Code::kLimitExceeded,
-                 "the edits of one commit may rewrite {} MiB of names and attributes; split it",
-                 kMaxCopiedBytes / kMiB);
+    return CheckCopied(draft_.copied_bytes() + snapshot_bytes_);
   }
 
   Result<EditedCatalog> Finish() && {
+    if (result_.reverted) {  // It has seen to the rules of datasets itself.
+      UPWELL_TRY(CheckLastingSize(catalog_, state_.level, kDropGraceBytes));
+      return std::move(result_);
+    }
     for (const pb::Edit::Steps& steps : awaiting_growth_) {
       const auto array = catalog_.Find(ArrayId{steps.array()});
       if (array && array->spec.shape[array->layout->order_dim] >= steps.stop())
@@ -144,6 +157,7 @@ class Editor {
         result_.frees_data = true;
         return draft_.Delete(edit.remove());
       case pb::Edit::kRename:
+        if (edit.rename().replace() && IsDeclared()) UPWELL_TRY(MakeWay(edit.rename()));
         return Rename(edit.rename().from(), edit.rename().to());
       case pb::Edit::kSetAttributes:
         return SetAttributes(edit.set_attributes());
@@ -228,10 +242,27 @@ class Editor {
         return result_.users.Resume(edit.resume_user());
       case pb::Edit::kExpectShape:
         return CheckShape(state_.level, catalog_, edit.expect_shape());
+      case pb::Edit::kHistory:
+        return EditHistory(edit.history());
       case pb::Edit::KIND_NOT_SET:
         break;
     }
     return Error(Code::kInvalidArgument, "this release does not know one of the edits");
+  }
+
+  Status EditHistory(const pb::HistoryEdit& edit) {
+    if (change_.edits_size() != 1)
+      return {Code::kInvalidArgument, "a commit that edits the history may make no other edit"};
+    result_.frees_data = true;
+    if (!edit.has_revert()) {
+      return upwell::EditHistory(state_, edit, catalog_,
+                                 result_.settings.emplace(state_.history.settings));
+    }
+    UPWELL_LET(reverted, Revert(draft_, rights_, edit));
+    result_.next_array = reverted.next_id;
+    for (const pb::Edit::AddLayout& layout : reverted.layouts) UPWELL_TRY(AddLayout(layout));
+    result_.reverted = std::move(reverted);
+    return {};
   }
 
   // Checks that the name is free, and creates the groups above it.
@@ -327,6 +358,17 @@ class Editor {
       std::erase_if(array.layouts, [id](const SecondLayout& layout) { return layout.id() == id; });
       return Status();
     });
+  }
+
+  Status MakeWay(const pb::Edit::Rename& rename) {
+    const std::string& to = rename.to();
+    if (!catalog_.Has(rename.from()) || !catalog_.Has(to)) return {};
+    if (IsWithin(rename.from(), to) || IsWithin(to, rename.from())) {
+      return Error(Code::kInvalidArgument, "'{}' cannot replace '{}', since one holds the other",
+                   rename.from(), to);
+    }
+    result_.frees_data = true;
+    return draft_.Delete(to);
   }
 
   Status Rename(const std::string& from, const std::string& to) {
@@ -465,6 +507,8 @@ class Editor {
 
   Status TakeSnapshot(const pb::Edit::TakeSnapshot& edit) {
     UPWELL_TRY(CheckName(edit.name()));
+    if (IsDeclared() && edit.name().starts_with(kMomentPrefix))
+      return Error(Code::kInvalidArgument, "a snapshot's name cannot begin with {}", kMomentPrefix);
     if (catalog_.snapshots.contains(edit.name())) {
       return Error(Code::kAlreadyExists, "snapshot '{}' already exists; pick another name",
                    edit.name());
@@ -480,7 +524,8 @@ class Editor {
     SnapshotEntry snapshot{.version = state_.version,
                            .lasting = edit.lasting(),
                            .owner = change_.author().user(),
-                           .release_key = edit.release_key()};
+                           .release_key = edit.release_key(),
+                           .time_us = state_.history.now_us};
     if (state_.level < Level::kRelease02) {
       snapshot.copy = CopyOf(target);
       snapshot_bytes_ += snapshot.copy->charge_bytes();
@@ -511,7 +556,8 @@ class Editor {
 
   Status ReleaseSnapshot(const std::string& name) {
     const auto snapshot = catalog_.snapshots.find(name);
-    if (snapshot == catalog_.snapshots.end()) return NoSuch("snapshot", name);
+    if (snapshot == catalog_.snapshots.end() || snapshot->second->moment)
+      return NoSuch("snapshot", name);
     if (change_.by_reader() && snapshot->second->lasting) return Rights::ToRead().CheckWrite(name);
     result_.frees_data = true;
     if (snapshot->second->lasting) draft_.EndName(name, EndedNames::Of::kSnapshot);
@@ -598,7 +644,7 @@ bool EditsCatalog(const pb::Change& change) {
 
 bool MayVisitCatalog(const pb::Change& change) {
   return std::ranges::any_of(change.edits(), [](const pb::Edit& edit) {
-    return edit.has_remove() || edit.has_rename() || edit.has_declare();
+    return edit.has_remove() || edit.has_rename() || edit.has_declare() || edit.has_history();
   });
 }
 

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "log/revert.h"
 #include "log/state.h"
 
 namespace upwell {
@@ -16,6 +17,8 @@ struct EditedCatalog {
   // If the edits moved a window. The change's own writes may reach into what that freed.
   std::optional<Catalog> before_expiry = {};
   std::uint64_t created = 0;  // The id of the last array or group that they made.
+  std::optional<HistorySettings> settings = {};
+  std::optional<Reverted> reverted = {};
 };
 
 // `state.version` is the change's own. Fails if any edit does or is beyond its author's rights, or

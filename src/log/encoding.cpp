@@ -98,6 +98,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   out->set_restarts(entry.steps.restarts);
   out->set_window_group(entry.window_group);
   out->set_marked_at(Raw(entry.marked_at));
+  out->set_reverted_at(Raw(entry.reverted_at));
   out->set_own_window(entry.own_window);
   out->set_late(entry.steps.late);
   EncodeRuns(entry.steps.unlabelled, out->mutable_unlabelled());
@@ -226,7 +227,8 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                 .withdrawals = std::move(withdrawals)},
       .window_group = entry.window_group(),
       .own_window = entry.own_window(),
-      .marked_at = Version{entry.marked_at()}};
+      .marked_at = Version{entry.marked_at()},
+      .reverted_at = Version{entry.reverted_at()}};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {
@@ -245,6 +247,8 @@ void EncodeWithoutCopy(const std::string& name, const SnapshotEntry& snapshot, p
   out->set_subject(snapshot.subject);
   out->set_owner(snapshot.owner);
   out->set_release_key(snapshot.release_key);
+  out->set_time_us(snapshot.time_us);
+  if (snapshot.moment) *out->mutable_moment() = *snapshot.moment;
 }
 
 std::uint64_t DigestOf(const ArrayEntry& entry) {

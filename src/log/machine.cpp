@@ -6,11 +6,13 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "grid/cuts.h"
 #include "log/edits.h"
 #include "log/encoding.h"
 #include "log/layout_rules.h"
 #include "log/level.h"
 #include "log/membership.h"
+#include "log/moments.h"
 #include "log/panel.h"
 #include "log/prepared.h"
 #include "log/step_rules.h"
@@ -63,6 +65,16 @@ std::vector<ArrayId> WatchedBefore(const pb::Change& change, Level level,
   return {arrays.begin(), arrays.end()};
 }
 
+CommittedWrite WithParts(CommittedWrite write, std::span<const CommittedWrite::Part> parts) {
+  for (const CommittedWrite::Part& part : parts) {
+    Cuts(*part.array->layout, part.box).AppendShards(write.shards);
+    write.parts.push_back(part);
+  }
+  const std::set<ShardId> shards(write.shards.begin(), write.shards.end());
+  write.shards.assign(shards.begin(), shards.end());
+  return write;
+}
+
 }  // namespace
 
 // Messages are written with any text and to any depth, but parsed only within limits. A change that
@@ -92,6 +104,8 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
   RaiseLevel(state_, Level{parsed.format()});
   state_.last_batch = number;
   state_.last_checksum = Checksum(batch);
+  if (state_.level >= Level::kRelease05)
+    state_.history.now_us = std::clamp<std::int64_t>(parsed.time_us(), 0, Duration::max() / 1us);
   pb::Record record;
   for (const std::string& bytes : parsed.records()) {
     if (!ParseRecord(bytes, record)) {
@@ -101,6 +115,7 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
     }
     state_.version = Version{Raw(state_.version) + 1};
     const CommittedWrite* write = nullptr;
+    deeds_.clear();
     Status status = ApplyRecord(record, write);
     // A checkpoint has already copied the state, which must not differ from that copy.
     if (status.ok() && !record.has_checkpoint() && state_.level >= Level::kRelease02) {
@@ -110,7 +125,8 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
               std::ssize(bytes),
               parsed.nonce(),
               {state_.version, std::move(status), CreatedAt(state_.version)},
-              write});
+              write,
+              deeds_});
   }
   return {};
 }
@@ -158,6 +174,8 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
       std::erase_if(state_.unsettled_cells,
                     [this](const auto& array) { return !state_.catalog->Find(array.first); });
       ForgetMarksOfDeletedArrays(state_);
+      ForgetNeedlessRegions(state_);
+      ForgetNeedlessSettings(state_);
       checkpoint_ = state_;
       checkpoint_.decided.reserve(decided_.size());
       for (const auto& [id, version] : decided_) {
@@ -225,14 +243,20 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   const Catalog* written = edited ? &edited->catalog : state_.catalog.get();
   if (edited && edited->before_expiry) written = &*edited->before_expiry;
   UPWELL_LET(checked, checker_.Check(state_, *written, change));
-  UPWELL_LET(marks, MarkWrittenSteps(edited ? edited->catalog : *state_.catalog, state_.level,
-                                     change, *checked));
+  const Reverted* reverted = edited && edited->reverted ? &*edited->reverted : nullptr;
+  if (reverted != nullptr) checked = &(revert_write_ = WithParts(*checked, reverted->clears));
+  // A revert has given its arrays the marks that they had.
+  UPWELL_LET(marks, reverted != nullptr
+                        ? NewMarks()
+                        : MarkWrittenSteps(edited ? edited->catalog : *state_.catalog, state_.level,
+                                           change, *checked));
 
   const std::shared_ptr<const Catalog> before = state_.catalog;
   if (edited) {
     state_.catalog = std::make_shared<const Catalog>(std::move(edited->catalog));
     state_.users = std::move(edited->users);
     state_.next_array = edited->next_array;
+    if (edited->settings) state_.history.settings = *std::move(edited->settings);
     if (edited->created != 0) created_[state_.version] = edited->created;
     if (edited->frees_data) state_.last_freed = state_.version;
   }
@@ -250,7 +274,28 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   }
   NoteWrittenSteps(state_, change, marks);
   NoteChangedCells(state_, *before, change, *checked);
+  if (reverted != nullptr) NoteRevertedCells(state_, reverted->arrays);
+  if (state_.level >= Level::kRelease05) NoteHistory(*before, change, *checked, reverted);
   return {};
+}
+
+void LogMachine::NoteHistory(const Catalog& before, const pb::Change& change,
+                             const CommittedWrite& write, const Reverted* reverted) {
+  tracker_.Judge(state_.history, before, write, reverted != nullptr);
+  if (EditsCatalog(change)) FindDeeds(before, *state_.catalog, change, deeds_);
+  if (reverted != nullptr) {
+    std::erase_if(deeds_,
+                  [&](const pb::Deed& one) { return IsWithin(one.name(), reverted->name); });
+    deeds_.push_back(MakeDeed(pb::Deed::REVERTED, reverted->name));
+  } else {
+    for (std::size_t i = 0; i < write.parts.size(); ++i) {
+      const CommittedWrite::Part& part = write.parts[i];
+      if (tracker_.Overwrites(i)) AddOverwrite(*before.Find(part.array->id()), part.box, deeds_);
+    }
+  }
+  for (pb::Deed& deed : deeds_) deed.set_user(UserOf(state_.users, change));
+  if (!deeds_.empty()) KeepMoments(state_, before, deeds_, change.id_low());
+  tracker_.Record(state_, write);
 }
 
 Status LogMachine::AdvanceHorizon(Version horizon) {

@@ -10,10 +10,14 @@
 #include <string_view>
 
 #include "log/commit_rules.h"
+#include "log/deeds.h"
 #include "log/state.h"
 #include "log/unarchived.h"
+#include "log/written_regions.h"
 
 namespace upwell {
+
+struct Reverted;
 
 // What became of a record.
 struct Outcome {
@@ -29,6 +33,7 @@ struct AppliedRecord {
   std::uint64_t batch_nonce;
   Outcome outcome;
   const CommittedWrite* write;  // Null unless it committed cells.
+  std::span<const pb::Deed> deeds = {};
 };
 
 // Whether nodes could parse a batch that holds the record. One that they cannot would stop them
@@ -80,6 +85,9 @@ class LogMachine {
   Status ApplyRecord(const pb::Record& record, const CommittedWrite*& write);
   Status Found(const pb::Found& found);
   Status Commit(const pb::Change& change, const CommittedWrite*& write);
+  // `reverted` is null unless the change is a revert.
+  void NoteHistory(const Catalog& before, const pb::Change& change, const CommittedWrite& write,
+                   const Reverted* reverted);
   Status AdvanceHorizon(Version horizon);
   Status AcceptRoot(const pb::Archived& archived);
   Status AcceptRecoveryPoint(Version taken_at);
@@ -91,6 +99,9 @@ class LogMachine {
   LogState checkpoint_;
   bool stopped_ = false;
   WriteChecker checker_;
+  CommittedWrite revert_write_;
+  WriteTracker tracker_;
+  Deeds deeds_;  // Of the last record.
   Unarchived unarchived_;
   bool roots_moved_ = false;  // Since `unarchived_` was last pruned.
   absl::flat_hash_map<WriteId, Version> decided_;

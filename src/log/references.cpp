@@ -40,6 +40,8 @@ std::vector<std::string*> NameFieldsOf(pb::Edit& edit) {
       return {edit.mutable_set_attributes()->mutable_group()};
     case pb::Edit::kTakeSnapshot:
       return {edit.mutable_take_snapshot()->mutable_group()};
+    case pb::Edit::kHistory:
+      return {edit.mutable_history()->mutable_name()};
     case pb::Edit::kDeclare:
       return {edit.mutable_declare()->mutable_name()};
     default:

@@ -85,6 +85,8 @@ Status CheckUser(const User& user) {
   return {};
 }
 
+bool IsStaged(std::string_view name) { return IsWithin(name, kStagingGroup); }
+
 std::string StagingGroupFor(std::string_view id, std::string target) {
   constexpr std::size_t kMaxLabelBytes = 256;  // Leaves most of a name for the paths below it.
   for (;; target = ParentOf(target)) {

@@ -24,6 +24,8 @@ void Encode(const User& user, pb::User* out);
 
 // A hidden group to build `target` in, which has its rights.
 std::string StagingGroupFor(std::string_view id, std::string target);
+// Whether it lies in such a group.
+bool IsStaged(std::string_view name);
 User Decode(const pb::User& user);
 
 // A copy takes constant time.

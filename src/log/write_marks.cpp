@@ -249,6 +249,14 @@ void NoteChangedCells(LogState& state, const Catalog& before, const pb::Change& 
   std::move(marker).Install();
 }
 
+void NoteRevertedCells(LogState& state, std::span<const ArrayId> arrays) {
+  Marker marker(state);
+  for (const ArrayId id : arrays) {
+    for (const bool as_published : kViews) marker.EndBefore(id, as_published, Raw(state.version));
+  }
+  std::move(marker).Install();
+}
+
 void NoteGivenUpCells(LogState& state, const pb::Losses& losses) {
   if (losses.action() != pb::Losses::GIVE_UP) return;
   Marker marker(state);

@@ -16,6 +16,8 @@ RangeSet StepsServedIn(const pb::WriteMarks::View& view);
 // Call once the change has been accepted and installed. `before` is the catalog that it met.
 void NoteChangedCells(LogState& state, const Catalog& before, const pb::Change& change,
                       const CommittedWrite& write);
+// They may have been deleted, and their marks too, so all addresses from before end.
+void NoteRevertedCells(LogState& state, std::span<const ArrayId> arrays);
 // Giving a piece up brings back the cells beneath it.
 void NoteGivenUpCells(LogState& state, const pb::Losses& losses);
 void ForgetMarksOfDeletedArrays(LogState& state);

@@ -19,7 +19,9 @@ program fortran_cycle
   call cluster%open(none, "cycle", stat=stat)
   if (stat /= upwell_not_found) error stop "opened a group that is not there"
   call cluster%create_group(run, "first")
-  call cluster%rename("first", "cycle")
+  call cluster%create_group(none, "cycle")
+  call cluster%rename("first", "second")
+  call cluster%rename("second", "cycle", replace=.true.)
   call cluster%create_group(none, "first")
   call cluster%remove("first")
   call none%set_attribute("title", "gone", stat=stat)

@@ -1,6 +1,7 @@
 """Users, their rights, revocation and the audit, on a real cluster with TLS."""
 
 import json
+import re
 import shutil
 import ssl
 import threading
@@ -28,6 +29,52 @@ def add(cluster, name, *rights):
     directory = cluster.dir.parent / f"user-{len(list(cluster.dir.parent.iterdir()))}"
     cluster.run("user", "add", name, "--out", directory, *rights)
     return directory
+
+
+def test_history_and_the_audit_name_the_user_and_rights_apply_to_moments(cluster):
+    ana = cluster.connect(
+        credentials=add(cluster, "ana", "--read", "forecast", "--write", "scratch/ana")
+    )
+    admin = cluster.connect()
+    for _ in range(2):
+        dataset = xr.Dataset({"v": ("x", np.arange(3))})
+        upwell.to_upwell(
+            dataset,
+            admin.url("scratch/ana"),
+            mode="w",
+            credentials=ana._session.endpoint.credentials,
+        )
+    ana["scratch/ana/v"][1] = 9
+    admin["scratch/bo/notes"][0] = admin["forecast/sst"][0] = 6
+    assert [(moment.user, moment.what) for moment in ana.history()] == [
+        ("admin", 'overwrote steps 0:1 of "forecast/sst"'),
+        ("ana", 'overwrote steps 1:2 of "scratch/ana/v"'),
+        ("ana", 'replaced "scratch/ana"'),
+    ]
+    issued, own = ana.history()[:2]
+    assert ana.open("scratch", at=own).list() == ["ana/v"]
+    for denied in (
+        lambda: ana.history("scratch/bo"),
+        lambda: ana.open("scratch/bo/notes", at=own),
+        lambda: ana.revert("scratch", at=own),
+        lambda: ana.revert("forecast", at=issued),
+        lambda: ana.purge("scratch"),
+        lambda: ana["forecast"].keep_history(None),
+    ):
+        with pytest.raises(upwell.PermissionDenied):
+            denied()
+    ana.revert("scratch/ana", at=own)
+    ana.purge("scratch/ana")
+    assert ana["scratch/ana/v"][1] == 1 and len(admin.history("scratch")) == 1
+
+    logs = "".join(path.read_text() for path in (cluster.dir / "logs").glob("*.log"))
+    deeds = set(re.findall(r'audit: user "ana" at \S+ (.*) \(client', logs))
+    assert deeds == {
+        'replaced "scratch/ana"',
+        'overwrote steps 1:2 of "scratch/ana/v"',
+        'reverted "scratch/ana"',
+        'purged the history of "scratch/ana"',
+    }
 
 
 def test_rights_go_by_group(cluster):

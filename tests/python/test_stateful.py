@@ -29,6 +29,7 @@ class Datasets(RuleBasedStateMachine):
     def __init__(self, place, theme):
         super().__init__()
         self.world, self.theme = World(*place), theme
+        self.is_sound = False
 
     @initialize(other=st.sampled_from(operations.THEMES))
     def choose_themes(self, other):
@@ -37,11 +38,15 @@ class Datasets(RuleBasedStateMachine):
 
     @rule(data=st.data(), seed=st.integers(0, 2**32 - 1))
     def operate(self, data, seed):
+        self.is_sound = False
         operations.perform(self.world, data.draw(st.sampled_from(self.names)), Random(seed))
+        self.is_sound = True
 
     def teardown(self):
-        note("\n".join(self.world.story))
-        self.world.cleanup.close()
+        with self.world.cleanup as cleanup:
+            cleanup.callback(lambda: note("\n".join(self.world.story)))
+            if self.is_sound:
+                self.world.undoer.undo_everything()
 
 
 @pytest.mark.parametrize("theme", operations.THEMES)

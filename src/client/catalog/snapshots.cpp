@@ -22,7 +22,9 @@ Task<Result<std::vector<SnapshotInfo>>> DescribeSnapshots(Client& client, std::s
   UPWELL_CO_LET(found, co_await Describe(client, std::move(request)));
   std::vector<SnapshotInfo> snapshots;
   for (const auto& [name, snapshot] : found.catalog.snapshots) {
-    snapshots.push_back({name, Raw(snapshot->version), snapshot->lasting, 0, found.snapshot_id});
+    snapshots.push_back(
+        {name, Raw(snapshot->version), snapshot->lasting, 0, found.snapshot_id, snapshot->owner});
+    if (snapshot->time_us != 0) snapshots.back().time.emplace(snapshot->time_us * 1us);
   }
   co_return snapshots;
 }

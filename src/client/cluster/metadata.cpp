@@ -6,6 +6,7 @@
 #include "log/catalog_writer.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "log/moments.h"
 #include "log/references.h"
 #include "log/write_marks.h"
 #include "wire/methods.h"
@@ -71,6 +72,7 @@ bool IsAnother(const SnapshotInfo& snapshot, std::uint64_t version, std::uint64_
 }
 
 Status Released(const SnapshotInfo& snapshot) {
+  if (snapshot.name.starts_with(kMomentPrefix)) return MomentHasEnded();
   if (!snapshot.lasting) {
     return Error(Code::kNotFound,
                  "the snapshot of version {} was released: one without a name ends with the handle "

@@ -41,6 +41,7 @@ Status EncodeKind(const edit::Rename& edit, pb::Edit& out) {
   UPWELL_TRY(CheckNameOrReference(edit.to));
   out.mutable_rename()->set_from(edit.from);
   out.mutable_rename()->set_to(edit.to);
+  out.mutable_rename()->set_replace(edit.replace);
   return {};
 }
 

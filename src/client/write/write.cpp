@@ -606,6 +606,10 @@ Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction
   co_return MakeTicket(client, change.message);
 }
 
+Task<Result<Version>> CarryOut(Client& client, PlannedChange& change, Goal goal, bool* in_doubt) {
+  return RunAttempts(client, change, goal, in_doubt);
+}
+
 Task<Status> StageForOthers(Client& client, PlannedChange& change) {
   change.for_others = true;
   co_return (co_await RunAttempts(client, change, Goal::kPrepare, nullptr)).status();

@@ -49,6 +49,10 @@ Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transa
 // Stages the transaction's cells, commits nothing, and gives a ticket. See `Cluster::Prepare`.
 Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction);
 
+// Commits or only stages a change that the caller has planned itself.
+Task<Result<Version>> CarryOut(Client& client, PlannedChange& change, Goal goal,
+                               bool* in_doubt = nullptr);
+
 // Stages a change that a node has combined, and fills in what its commit needs.
 Task<Status> StageForOthers(Client& client, PlannedChange& change);
 

@@ -26,6 +26,12 @@ std::string Dropping(const pb::Edit::Steps& steps, const Catalog& catalog) {
                      array ? fmt::format("{:?}", array->spec.name) : "an array that it deleted");
 }
 
+std::string EditingHistory(const pb::HistoryEdit& edit, const std::string& name) {
+  if (edit.has_revert()) return fmt::format("reverted {:?}", name);
+  if (!edit.has_keep_us()) return fmt::format("purged the history of {:?}", name);
+  return fmt::format("set the history of {:?} to {} s", name, edit.keep_us() / (1s / 1us));
+}
+
 std::string Adding(const pb::User& user) {
   const User decoded = Decode(user);
   return fmt::format(
@@ -44,6 +50,8 @@ std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& c
     return name.ok() ? *name : PlainName(text);
   };
   for (const pb::Edit& edit : change.edits()) {
+    const std::string& moved = edit.has_rename() ? edit.rename().from() : edit.remove();
+    if (IsStaged(PlainName(moved))) continue;
     if (edit.has_remove()) {
       const std::string name = name_of(edit.remove());
       const bool replaced = made.contains(name) || made.contains(edit.remove());
@@ -61,6 +69,8 @@ std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& c
       deeds.push_back(fmt::format("released snapshot {:?}", edit.release_snapshot().name()));
     } else if (edit.has_release_snapshot_by_name()) {
       deeds.push_back(fmt::format("released snapshot {:?}", edit.release_snapshot_by_name()));
+    } else if (edit.has_history()) {
+      deeds.push_back(EditingHistory(edit.history(), name_of(edit.history().name())));
     } else if (edit.has_add_user()) {
       deeds.push_back(Adding(edit.add_user()));
     } else if (edit.has_revoke_user()) {
@@ -72,17 +82,29 @@ std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& c
   return deeds;
 }
 
-void Audit(const LogView& log, const AppliedRecord& applied) {
+void Auditor::OnRecord(const AppliedRecord& applied) {
   const pb::Change& change = applied.record.change();
   const pb::Author& author = change.author();
-  if (author.user().empty() || !applied.outcome.status.ok()) return;
+  if ((author.user().empty() && applied.deeds.empty()) || !applied.outcome.status.ok()) return;
   // A job that closes its own unnamed snapshot is routine, and one line of it is enough.
   const bool routine = change.edits_size() == 1 && change.edits(0).release_snapshot().key() != 0;
-  if (routine && !log.IsCommitter()) return;
+  if (routine && !log_.IsCommitter()) return;
   // A record may have been logged just as every node went down, so a restart repeats the lines.
-  const char* again = log.self() == MemberId{} ? ", replayed at start" : "";
-  for (const std::string& deed : AuditedDeeds(change, *log.state().catalog)) {
-    spdlog::info("audit: user {:?} at {} {} (client {}, version {}{})", author.user(),
+  const char* again = log_.self() == MemberId{} ? ", replayed at start" : "";
+  const LogState& state = log_.state();
+  std::vector<std::string> deeds = AuditedDeeds(change, *state.catalog);
+  const std::int64_t second = state.history.now_us / (1s / 1us);
+  if (std::exchange(second_, second) != second) overwriting_.clear();
+  for (const pb::Deed& deed : applied.deeds) {
+    if (IsStaged(deed.name())) continue;
+    if (deed.kind() == pb::Deed::OVERWROTE
+            ? overwriting_.emplace(deed.user(), deed.name()).second
+            : deed.kind() == pb::Deed::REPLACED && std::ranges::count(deeds, ToString(deed)) == 0) {
+      deeds.push_back(ToString(deed));
+    }
+  }
+  for (const std::string& deed : deeds) {
+    spdlog::info("audit: user {:?} at {} {} (client {}, version {}{})", UserOf(state.users, change),
                  author.address(), deed, author.client(), Raw(applied.outcome.version), again);
   }
 }

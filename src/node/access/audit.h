@@ -1,6 +1,7 @@
-// Says who deleted, replaced, dropped or released what.
+// Says who overwrote, deleted, replaced, dropped or released what.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,17 @@ namespace upwell {
 std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& catalog);
 
 // Writes them to this node's own log. Every node does, so that losing one machine loses no line.
-void Audit(const LogView& log, const AppliedRecord& applied);
+class Auditor {
+ public:
+  explicit Auditor(const LogView& log) : log_(log) {}
+
+  void OnRecord(const AppliedRecord& applied);
+
+ private:
+  const LogView& log_;
+  // The users and arrays whose overwrites have a line for this second of the log.
+  std::set<std::pair<std::string, std::string>> overwriting_;
+  std::int64_t second_ = 0;
+};
 
 }  // namespace upwell

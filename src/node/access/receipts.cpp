@@ -115,7 +115,7 @@ Status Receipts::CheckOne(const LogState& state, const pb::Change& change, std::
   std::uint64_t balance = 0;
   for (int index = 0; index < change.parts_size(); ++index) {
     const pb::Part& part = change.parts(index);
-    const auto array = state.catalog->Find(ArrayId{part.array()});
+    const auto array = state.catalog->FindLatest(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
     UPWELL_LET(box, DecodeBox(part.box()));
     UPWELL_TRY(CheckWithinLargestShape(*array->layout, box));

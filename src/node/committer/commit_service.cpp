@@ -9,6 +9,7 @@
 #include "log/edits.h"
 #include "log/encoding.h"
 #include "log/prepared.h"
+#include "log/written_regions.h"
 #include "node/access/access_control.h"
 #include "node/committer/old_leases.h"
 #include "placement/lattice.h"
@@ -56,13 +57,23 @@ bool TooMuchIsUnarchived(const Unarchived& unarchived, const NodeOptions& option
          unarchived.memory_bytes() >= std::max(kLeastUnarchivedBytes, options.memory_bytes / 8);
 }
 
+bool MayOverwrite(const LogState& state, const pb::Change& change) {
+  return !change.prepared().empty() ||
+         std::ranges::any_of(change.parts(), [&](const pb::Part& part) {
+           const auto* array = state.catalog->arrays.Get(ArrayId{part.array()});
+           const Result<Box> box = DecodeBox(part.box());
+           return array != nullptr && box.ok() && (*array)->Admits(*box).ok() &&
+                  WouldOverwrite(state.history, **array, *box);
+         });
+}
+
 // Thousands of writes make a step, so they carry no more than the log needs to judge them.
-void Sign(pb::Change& change, const Origin& from) {
+void Sign(const LogState& state, pb::Change& change, const Origin& from) {
   change.clear_author();
   change.clear_acks_checked_at();
   for (pb::Change& prepared : *change.mutable_prepared()) prepared.clear_acks_checked_at();
   if (from.account.grant != Version{}) change.mutable_author()->set_grant(Raw(from.account.grant));
-  if (!EditsCatalog(change)) return;
+  if (!EditsCatalog(change) && !MayOverwrite(state, change)) return;
   change.mutable_author()->set_user(from.account.user);
   change.mutable_author()->set_address(from.address);
   change.mutable_author()->set_client(from.client);
@@ -77,7 +88,7 @@ std::int64_t CostOf(const pb::Change& change) {
 bool OnlyFrees(const pb::Change& change) {
   const auto frees = [](const pb::Edit& edit) {
     return edit.has_drop() || edit.has_remove() || edit.has_release_snapshot() ||
-           edit.has_expect_shape();
+           edit.has_expect_shape() || edit.history().has_purge();
   };
   return change.parts().empty() && !change.by_reader() &&
          std::ranges::all_of(change.edits(), frees);
@@ -199,7 +210,7 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   pb::Record record;
   pb::Change& change = *record.mutable_change();
   change = request;
-  Sign(change, from);
+  Sign(log_.state(), change, from);
   if (change.give_up()) change.set_began(Raw(log_.state().version));
   if (auto answer = co_await Screen(change, from, vouched)) co_return *std::move(answer);
   // A repeat has not been screened, so it must not reach the log, which may forget its id

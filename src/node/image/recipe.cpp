@@ -27,7 +27,8 @@ std::span<const DirtyPiece> HidingPieces(const ChunkKey& chunk,
   return {};
 }
 
-// Drops are for good, so every root so far has kept the chunk for this entry's readers.
+// Every root since the entry's last revert has kept the chunk for its readers. Until then a moment
+// did, and the revert has written whatever differed from that.
 bool Keeps(const std::shared_ptr<const ArrayEntry>& array, const ChunkKey& chunk) {
   return array && !array->IsFreed(chunk);
 }
@@ -53,7 +54,9 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
   const Catalog& catalog = *log.state().catalog;
   const auto present = catalog.Find(chunk.array);
   // What a chunk takes from a source is settled only once it can be read.
-  if (present && (present->AwaitsSource() || present->InsideOf(chunk).cell_count() == 0))
+  const bool may_have_shrunk = present && present->reverted_at != Version{} && !present->source;
+  if (present && !may_have_shrunk &&
+      (present->AwaitsSource() || present->InsideOf(chunk).cell_count() == 0))
     return Error(Code::kVersionGone, "chunk {} cannot be read yet", ToString(chunk));
   const Image* cached = dirty.CachedImage(shard, chunk);
   if (cached != nullptr && cached->version > moment.at) cached = nullptr;
@@ -70,7 +73,8 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
   }
 
   // A chunk that took a write after the root's position had not been dropped by then.
-  const bool has_last_state = !pieces.empty() || Keeps(present, chunk);
+  const bool has_last_state =
+      !pieces.empty() || (Keeps(present, chunk) && moment.at >= present->reverted_at);
   const bool has_moment =
       moment.pinned && pieces.empty() ? SnapshotKeeps(catalog, moment.at, chunk) : has_last_state;
   if (!has_moment && !Sabotaged("skip-recheck"))

@@ -28,7 +28,11 @@ std::optional<ListingPage> ListingJob::Run(std::int64_t max_bytes) const {
   };
   if (of_snapshots) {
     for (const auto& [called, entry] : catalog->snapshots) {
-      const SnapshotEntry shown{entry->version, entry->lasting};
+      if (entry->moment) continue;
+      const SnapshotEntry shown{.version = entry->version,
+                                .lasting = entry->lasting,
+                                .owner = entry->owner,
+                                .time_us = entry->time_us};
       const std::int64_t bytes = ChargeFor(called, shown);
       if (takes(bytes)) EncodeWithoutCopy(called, shown, page.entries.add_snapshots());
       max_bytes -= bytes;

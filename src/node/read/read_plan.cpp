@@ -76,6 +76,8 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
   const ArrayId id{request.array()};
   const auto array = pinned != nullptr ? catalog->Find(id, *pinned) : catalog->Find(id);
   if (!array) return NoSuchArray(id);
+  if (plan.moment.at < array->reverted_at)
+    return Error(Code::kVersionGone, "the array has been reverted since that version");
   if (request.shape_version() != 0 && Version{request.shape_version()} != array->shape_version) {
     return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
   }

@@ -86,7 +86,9 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
   // An image that was built after a drop may have anything in the cells that were dropped.
   if (log_.state().last_freed != last_freed && !Sabotaged("skip-recheck") &&
       !Sabotaged("cache-forgotten-state") && !Sabotaged("slice-dropped-chunk")) {
-    UPWELL_CO_TRY(PlanRead(log_.state(), request));
+    pb::ReadRequest answered = request;
+    answered.set_at(Raw(plan.moment.at));
+    UPWELL_CO_TRY(PlanRead(log_.state(), answered));
   }
   if (request.guess()) {
     guesses_.CountSent(answer.message.unchanged() ? 0 : plan.selected.bytes);

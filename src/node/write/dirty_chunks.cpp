@@ -53,7 +53,7 @@ std::int64_t DirtyPiece::BytesIn(const ChunkKey& chunk) const {
   return BoxIn(chunk).cell_count() * array().layout->cell_bytes();
 }
 
-// Shapes only grow, so nothing was ever written beyond the shape at its commit.
+// There is only fill beyond the shape at its commit, since a revert clears what it cuts off.
 bool DirtyPiece::Covers(const ChunkKey& chunk) const {
   return BoxIn(chunk).cell_count() == array().InsideOf(chunk).cell_count();
 }

@@ -24,9 +24,11 @@ Result<StageService::Named> StageService::PiecesNamedBy(const pb::StageRequest& 
   Named named;
   Selected selected;
   for (const pb::StageRequest::Pieces& part : request.pieces()) {
-    const auto array = log_.state().catalog->Find(ArrayId{part.array()});
+    // A revert writes to arrays that it brings back.
+    const Catalog& catalog = *log_.state().catalog;
+    const auto array = catalog.FindLatest(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
-    UPWELL_TRY(rights.CheckWriteFound(array->spec.name));
+    UPWELL_TRY(rights.CheckWriteFound(catalog.LatestName(part.array(), array->spec.name)));
     const Layout& layout = *array->layout;
     UPWELL_LET(box, DecodeBox(part.selection().box()));
     // An append stages its pieces beyond the present shape, so only the commit checks that.

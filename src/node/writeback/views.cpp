@@ -30,9 +30,12 @@ std::vector<ReadableView> ViewsOf(const LogState& state) {
   const std::shared_ptr<const Catalog>& catalog = state.catalog;
   std::vector<ReadableView> views;
   for (const auto& [name, entry] : catalog->snapshots) {
+    // Each of thousands of moments is asked about one chunk after another of the same array.
     views.push_back({entry->version,
-                     [catalog, snapshot = entry](const ChunkKey& chunk) {
-                       const auto array = catalog->Find(chunk.array, *snapshot);
+                     [catalog, snapshot = entry, id = ArrayId{},
+                      array = std::shared_ptr<const ArrayEntry>()](const ChunkKey& chunk) mutable {
+                       if (std::exchange(id, chunk.array) != chunk.array)
+                         array = catalog->Find(id, *snapshot);
                        return array && !array->IsFreed(chunk);
                      },
                      entry->copy ? ClaimsOf(entry->copy, entry->version) : nullptr});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "tiers/common/stored.h"
 
@@ -27,7 +28,7 @@ std::optional<std::uint64_t> DigestOfDropped(const RangeSet& dropped, std::int64
 bool Retention::Needs(std::span<const ImageRow> rows, std::size_t index) const {
   const ImageRow& row = rows[index];
   const bool superseded = index + 1 < rows.size() && rows[index + 1].key == row.key;
-  return std::ranges::any_of(views_, [&](const ReadableView& view) {
+  return std::ranges::any_of(views_ | std::views::reverse, [&](const ReadableView& view) {
     if (view.version < row.version) return false;
     if (superseded && rows[index + 1].version <= view.version) return false;
     return view.Sees(row.key);

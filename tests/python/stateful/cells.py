@@ -15,10 +15,13 @@ class CellsWorld(World):
         random = Random(seed)
         weights = operations.weights(random.sample(operations.THEMES, 2))
         names = random.choices(list(weights), list(weights.values()), k=operations.STEPS)
-        return [(name, random.getrandbits(32)) for name in names]
+        return [(name, random.getrandbits(32)) for name in [*names, None]]
 
     def perform(self, step):
-        operations.perform(self, step[0], Random(step[1]))
+        if step[0] is None:
+            self.undoer.undo_everything()
+        else:
+            operations.perform(self, step[0], Random(step[1]))
 
 
 def prepare(cluster, scratch):

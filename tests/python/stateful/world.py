@@ -14,6 +14,7 @@ from stateful import checks
 from stateful.c_client import Refused
 from stateful.looking import Eyes
 from stateful.model import DAILY, KEPT_BITS, LATS, Finding, Labels, Promise, Run, is_below
+from stateful.undoing import Undoer
 from upwell._local import NATIVE_COMMAND
 
 REFUSALS = (upwell.Error, ValueError, IndexError, Refused)
@@ -28,7 +29,9 @@ class World:
         self.cleanup = contextlib.ExitStack()
         self.cleanup.callback(shutil.rmtree, self.scratch)
         cluster.create_group(self.root)
+        self.cleanup.callback(cluster.purge, self.root)
         self.cleanup.callback(cluster.delete, self.root)
+        self.undoer = Undoer(self)
         self.eyes = Eyes(cluster)
         self.view, self.paths = self.eyes.look(self.root)
         self.labels = {}  # By value.
@@ -108,6 +111,7 @@ class World:
             accepted = self.accepts(call, ordinary)
             before, paths = self.view, self.paths
             self.view, self.paths = self.eyes.look(self.root)
+            self.undoer.follow(before, paths)
             for path, seen in self.view.items():
                 checks.check_labels(self, path, seen)
             if accepted:

@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "client/catalog/admin.h"
+#include "client/catalog/history.h"
 #include "client/catalog/layouts.h"
 #include "client/catalog/losses.h"
 #include "client/catalog/snapshots.h"
@@ -123,6 +124,7 @@ Task<bool> Testbed::RewriteLosses() {
       }
     }
   }
+  (void)co_await PurgeHistory(client, "");
   if (!status.ok()) witness.Report("cannot write after a loss", status.message());
   co_return status.ok();
 }

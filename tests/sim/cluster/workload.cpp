@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "client/catalog/admin.h"
+#include "client/catalog/history.h"
+#include "sim/cluster/undoer.h"
 #include "client/catalog/layouts.h"
 #include "client/catalog/snapshots.h"
 #include "client/cluster/metadata.h"
@@ -37,13 +39,13 @@ Workload::Workload(Testbed& testbed, Severity severity)
       witness_(testbed.witness),
       dice_(testbed.world.dice()),
       severity_(severity),
-      small_box_chance_(dice_.OneOf({0.1, 0.4, 0.9})) {
+      small_box_chance_(dice_.OneOf({0.1, 0.4, 0.9})), keeps_history_(dice_.Chance(0.3)) {
   hot_region_ = RandomBox(witness_.arrays.front());
   actions_.insert(actions_.end(), dice_.OneOf({6, 20, 40}), &Workload::Write);
   actions_.insert(actions_.end(), dice_.OneOf({6, 20, 40}), &Workload::Read);
   for (const Action rare : {&Workload::Sweep, &Workload::Poll, &Workload::Hammer, &Workload::Append,
                             &Workload::Follow, &Workload::Drop, &Workload::UseSnapshot,
-                            &Workload::UseLastingSnapshot, &Workload::UseScratchArray}) {
+                            &Workload::UseLastingSnapshot, &Workload::UseScratchArray, &Workload::Undo}) {
     actions_.insert(actions_.end(), dice_.OneOf({0, 1, 3}), rare);
   }
   if (severity != Severity::kMild && dice_.Chance(0.4)) {
@@ -107,6 +109,7 @@ Task<> Workload::RunWorker(Client& client, std::shared_ptr<ProcessCommons> proce
       handle->ahead = std::make_shared<ReadAhead>(handle->reader, ReadAhead::Kind::kGuessed,
                                                   std::make_unique<SimFetcher>(process));
       session.handles.push_back(*handle);
+      if (!keeps_history_) (void)co_await KeepHistory(client, handle->array->spec.name, 0s);
     } else {
       co_await burst_.Wait();
     }
@@ -298,6 +301,7 @@ Task<> Workload::OvertakeLoads(Session& session) {
   if (!(co_await Commit(client, {.edits = {edit::CreateArray{array.spec}}})).ok()) co_return;
   const Result<Handle> present = co_await witness_.Open(client, array);
   if (!present.ok()) co_return;
+  (void)co_await KeepHistory(client, array.spec.name, 0s);
   const Box cell{{1, 2}, {0, 1}};
   const Transaction remove{.edits = {edit::Remove{array.spec.name}}};
   std::vector handles{*present};
@@ -348,6 +352,12 @@ Task<> Workload::FlushBriefly(Client& client) {
     const Result<AdminProgress> progress = co_await Administer(client, request);
     if (!progress.ok() || progress->done) break;
   }
+}
+
+Task<> Workload::Undo(Session& session) {
+  Client& client = session.client;
+  return ChangeAndUndo(testbed_, client, fmt::format("undone-{:x}", dice_.Bits()), /*moves=*/12,
+                       [&client] { return FlushBriefly(client); });
 }
 
 ArrayModel& Workload::NewScratchArray(Session& session) {

@@ -1,4 +1,4 @@
-// Client processes that write, read, append, drop, snapshot and stream at random.
+// Client processes that write, read, append, drop, snapshot, revert and stream at random.
 #pragma once
 
 #include <memory>
@@ -51,6 +51,7 @@ class Workload {
   Task<> UseSnapshot(Session& session);
   Task<> UseLastingSnapshot(Session& session);
   Task<> UseScratchArray(Session& session);
+  Task<> Undo(Session& session);
   Task<> ChangeLayouts(Session& session);
   Task<> ReadSeries(Session& session);
   Task<> OvertakeLoads(Session& session);
@@ -68,6 +69,7 @@ class Workload {
   const Severity severity_;
   std::vector<Action> actions_;  // Each as often as it is likely.
   double small_box_chance_;
+  bool keeps_history_;  // With one, little is ever freed.
   Box hot_region_;
   int names_made_ = 0;
   Signal burst_;

@@ -23,6 +23,7 @@ class TestLog {
     pb::Batch batch;
     batch.set_format(Raw(state().level));
     batch.set_previous_checksum(state().last_checksum);
+    batch.set_time_us(time / 1us);
     *batch.add_records() = record;
     return batch.SerializeAsString();
   }
@@ -85,6 +86,7 @@ class TestLog {
   }
 
   LogMachine machine;
+  Duration time{};
 
  private:
   std::uint64_t changes_ = 0;

@@ -1,0 +1,42 @@
+// From level 5 on: which moments are kept, and for how long. docs/history.md has the rules.
+//
+// A moment is a snapshot that the log takes by itself, of the version just before a change that
+// has deeds. Its subject is the top-level array or group that they lie in, so that any dataset
+// there can be read whole.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "log/deeds.h"
+#include "log/state.h"
+
+namespace upwell {
+
+// What the names of moments begin with, among the catalog's snapshots.
+inline constexpr std::string_view kMomentPrefix = ".moment/";
+
+using MomentPtr = std::shared_ptr<const SnapshotEntry>;
+
+std::string NameOfMoment(const SnapshotEntry& moment);
+Status MomentHasEnded();
+
+// Call once a change has been installed. `before` is the catalog that it met, and `key` is random.
+void KeepMoments(LogState& state, const Catalog& before, const Deeds& deeds, std::uint64_t key);
+
+// Requires an edit that is no revert. `catalog` and `settings` begin as copies of the state's.
+Status EditHistory(const LogState& state, const pb::HistoryEdit& edit, Catalog& catalog,
+                   HistorySettings& settings);
+// For checkpoints.
+void ForgetNeedlessSettings(LogState& state);
+
+bool HasExpired(const SnapshotEntry& moment, std::int64_t now_us);
+
+// Those that keep the name and have a deed that concerns it, oldest first. "" gives all.
+std::vector<MomentPtr> MomentsOf(const Catalog& catalog, const std::string& name);
+// None of the name's moments since this time has been forgotten.
+std::int64_t WholeFromUs(const HistorySettings& settings, const std::string& name,
+                         std::int64_t now_us);
+
+}  // namespace upwell

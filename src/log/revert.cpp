@@ -1,0 +1,259 @@
+#include "log/revert.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/status.h"
+#include "log/breadth.h"
+#include "log/catalog_rules.h"
+#include "log/cover.h"
+#include "log/cycles.h"
+#include "log/encoding.h"
+#include "log/references.h"
+#include "log/runs.h"
+#include "log/windows.h"
+#include "log/written_regions.h"
+
+namespace upwell {
+namespace {
+
+class Reverter {
+ public:
+  Reverter(CatalogDraft& draft, const Rights& rights, const std::string& name,
+           const SnapshotEntry& moment)
+      : draft_(draft), rights_(rights), name_(name), moment_(moment) {}
+
+  Result<Reverted> Run() && {
+    present_.ForEachBelow(name_, &moment_, std::nullopt, [this](const NamedEntry& entry) {
+      if (entry.group) groups_[entry.name] = entry.group;
+      if (entry.group) group_ids_.insert(GroupIdIn(*entry.group));
+      if (entry.array && entry.array->original == ArrayId{})
+        arrays_[entry.array->id()] = entry.array;
+      return true;
+    });
+    if (groups_.empty() && arrays_.empty() && !present_.Has(name_))
+      return NoSuch("array or group", name_);
+    UPWELL_TRY(TakeOutRenamed());
+    TakeOutNewer();
+    if (!groups_.empty() || !arrays_.empty()) UPWELL_TRY(RestoreGroupsAbove());
+    for (const auto& [name, attributes] : groups_) RestoreGroup(name, *attributes);
+    for (const auto& [id, array] : arrays_) UPWELL_TRY(RestoreArray(*array));
+    if (!ParentOf(name_).empty()) UPWELL_TRY(FitIntoGroupsAbove());
+    UPWELL_TRY(SpareRevertedCycles(draft_, name_));
+    return std::move(reverted_);
+  }
+
+ private:
+  bool IsCovered(const std::string& name) const {
+    return IsWithin(name, name_) && moment_.Sees(name);
+  }
+
+  bool WasWritten(ArrayId id) const {
+    const WrittenSince written = RegionsSince(state_.history, id, moment_.version);
+    return !written.added.empty() || !written.changed.empty();
+  }
+
+  // What lives elsewhere now comes back, unless that would undo what was done to it there.
+  Status TakeOutRenamed() {
+    std::set<std::string> names;
+    for (const std::uint64_t id : group_ids_) {
+      if (const std::string* name = present_.group_names().Get(id)) names.insert(*name);
+    }
+    for (const auto& [id, then] : arrays_) {
+      if (const auto array = present_.Find(id)) names.insert(array->spec.name);
+    }
+    const auto is_as_it_was = [this](const NamedEntry& entry) {
+      if (entry.group) return group_ids_.contains(GroupIdIn(*entry.group));
+      return entry.array->original != ArrayId{} ||
+             (arrays_.contains(entry.array->id()) && !WasWritten(entry.array->id()));
+    };
+    for (const std::string& name : names) {
+      if (IsCovered(name) || !draft_.now().Has(name)) continue;
+      UPWELL_TRY(rights_.CheckWriteFound(name));
+      if (!present_.ForEachBelow(name, nullptr, std::nullopt, is_as_it_was)) {
+        return Error(Code::kInvalidArgument,
+                     "'{}' was in '{}' at that moment, and has changed since; rename it back first",
+                     name, name_);
+      }
+      UPWELL_TRY(draft_.Extract(name));
+    }
+    return {};
+  }
+
+  // Leaves only what has the name that it had, and what the moment does not keep.
+  void TakeOutNewer() {
+    const Subtree tree = Below(present_, name_);
+    std::set<std::string> needed;
+    for (const std::string& name : moment_.moment->left_out()) {
+      for (std::string above = name; present_.Has(above); above = ParentOf(above))
+        needed.insert(above);
+    }
+    for (const auto& array : tree.arrays) {
+      const bool is_copy = array->original != ArrayId{};
+      const auto then = arrays_.find(is_copy ? array->original : array->id());
+      const bool stays =
+          then != arrays_.end() && then->second->spec.name == present_.Find(then->first)->spec.name;
+      if (!stays && IsCovered(array->spec.name))
+        draft_.TakeOut(array->spec.name, /*deletes=*/then == arrays_.end());
+    }
+    for (const auto& [name, attributes] : tree.groups) {
+      const std::uint64_t id = GroupIdIn(*attributes);
+      const auto then = groups_.find(name);
+      if (!IsCovered(name) || (then != groups_.end() && GroupIdIn(*then->second) == id)) continue;
+      draft_.TakeOut(name, /*deletes=*/!group_ids_.contains(id));
+      if (then == groups_.end() && needed.contains(name)) PutNewGroup(name, {});
+    }
+  }
+
+  void PutNewGroup(const std::string& name, Attributes attributes) {
+    attributes[kGroupIdKey] = std::to_string(reverted_.next_id++);
+    draft_.PutGroup(name, std::move(attributes));
+  }
+
+  Status RestoreGroupsAbove() {
+    for (std::string name = ParentOf(name_); !name.empty(); name = ParentOf(name)) {
+      if (draft_.now().names.contains(name)) return IsInTheWay(name);
+      if (draft_.now().groups.contains(name)) continue;
+      const FormerEntry* former = present_.history().At(name, moment_.version);
+      const Attributes& then = former != nullptr ? *former->group : *present_.groups.at(name);
+      if (draft_.now().group_names().contains(GroupIdIn(then))) {
+        PutNewGroup(name, then);
+      } else {
+        draft_.PutGroup(name, then);
+      }
+    }
+    return {};
+  }
+
+  Status IsInTheWay(const std::string& name) const {
+    return Error(Code::kAlreadyExists, "'{}' is in the way of '{}'; rename or delete it first",
+                 name, name_);
+  }
+
+  void RestoreGroup(const std::string& name, const Attributes& then) {
+    const auto* now = draft_.now().groups.Get(name);
+    if (now == nullptr || **now != then) draft_.PutGroup(name, then);
+  }
+
+  Status RestoreArray(const ArrayEntry& then) {
+    const std::string& name = then.spec.name;
+    if (draft_.now().groups.contains(name)) return IsInTheWay(name);
+    const auto now = present_.Find(then.id());
+    const auto latest = present_.FindLatest(then.id());
+    auto entry = std::make_shared<ArrayEntry>(then);
+    // Caches take a source to grow only, and cleared cells would hide files that come later.
+    if (latest->source && (then.AwaitsSource() || latest->spec.shape != then.spec.shape ||
+                           latest->source->stop() != then.source->stop())) {
+      return Error(Code::kInvalidArgument,
+                   "the attached array '{}' has grown since that moment, and files cannot be "
+                   "detached; open it at that moment, and copy back what you need",
+                   name);
+    }
+    KeepCounters(*latest, *entry);
+    if (now && !WasWritten(then.id()) && DigestOf(*entry) == DigestOf(*now)) return {};
+
+    // Whatever was planned, prepared or fetched before must be refused, as after a restart.
+    entry->steps.restarts += 1 + std::max<std::int64_t>(BreadthOf(*latest) - BreadthOf(*entry), 0);
+    entry->steps.withdrawals = {{0, state_.version}};
+    entry->shape_version = entry->reverted_at = state_.version;
+    entry->settled_steps = then.settled_steps;
+    entry->watch_key = 0;
+    RestoreLayouts(now.get(), *entry);
+    draft_.EndName(name);
+    draft_.Put(std::move(entry));
+    reverted_.arrays.push_back(then.id());
+    return {};
+  }
+
+  static void KeepCounters(const ArrayEntry& latest, ArrayEntry& entry) {
+    entry.shape_version = latest.shape_version;
+    entry.watch_key = latest.watch_key;
+    entry.layouts = latest.layouts;
+    entry.source = latest.source;
+    entry.settled_steps = latest.settled_steps;
+    entry.first_grown = latest.first_grown;
+    entry.length_unleased = latest.length_unleased;
+    entry.steps.restarts = latest.steps.restarts;
+    entry.steps.withdrawals = latest.steps.withdrawals;
+    entry.marked_at = latest.marked_at;
+    entry.reverted_at = latest.reverted_at;
+  }
+
+  // A layout follows the revert's writes like any others. It is built anew for all else.
+  void RestoreLayouts(const ArrayEntry* now, ArrayEntry& entry) {
+    if (now != nullptr && now->spec.name == entry.spec.name &&
+        now->spec.shape == entry.spec.shape && now->dropped.runs() == entry.dropped.runs()) {
+      return;
+    }
+    for (const SecondLayout& second : std::exchange(entry.layouts, {})) {
+      if (const auto copy = draft_.now().Find(second.id()))
+        draft_.TakeOut(copy->spec.name, /*deletes=*/true);
+      pb::Edit::AddLayout& again = reverted_.layouts.emplace_back();
+      again.set_array(Raw(entry.id()));
+      for (int dim = 0; dim < second.layout->rank; ++dim) {
+        again.add_chunks(second.layout->chunk_shape[dim]);
+        again.add_shard_strides(second.layout->shard_strides[dim]);
+      }
+    }
+  }
+
+  // All below the name is as the rules of datasets once left it. What lies around it may differ.
+  Status FitIntoGroupsAbove() {
+    const Catalog& catalog = draft_.now();
+    if (!catalog.groups.contains(name_)) UPWELL_TRY(SettleRuns(draft_, rights_));
+    const CatalogTree tree(catalog);
+    WindowFinder windows(catalog);
+    for (const ArrayId id : reverted_.arrays) {
+      const auto array = catalog.Find(id);
+      const ArraySpec& spec = array->spec;
+      for (const std::size_t axis : SharedDimsOf(spec)) {
+        const std::string holder = tree.RunOf(ParentOf(spec.name), spec.dims[axis]);
+        if (catalog.LengthIn(holder, spec.dims[axis]) != spec.shape[axis] ||
+            catalog.DisagreesWithGroup(spec)) {
+          return Error(Code::kInvalidArgument,
+                       "'{}' had another shape than the arrays that share its dimensions have now; "
+                       "revert '{}' as a whole",
+                       spec.name, holder);
+        }
+      }
+      // An outer window may have been lengthened since, and the old one must free nothing.
+      const std::string* owner = catalog.group_names().Get(array->window_group);
+      if (array->own_window || array->window_group == 0 || (owner != nullptr && IsCovered(*owner)))
+        continue;
+      UPWELL_TRY(draft_.Revise(Raw(id), [window = windows.For(*array)](ArrayEntry& entry) {
+        entry.retained_steps = window.steps;
+        entry.window_group = window.group;
+        return Status();
+      }));
+    }
+    return NoteFinishedCycles(draft_, {}, GiveCyclesMembers(draft_, {})).status();
+  }
+
+  CatalogDraft& draft_;
+  const Rights& rights_;
+  const std::string& name_;
+  const SnapshotEntry& moment_;
+  const LogState& state_ = draft_.state();
+  const Catalog& present_ = draft_.before();
+  // These three are as of the moment.
+  std::map<std::string, std::shared_ptr<const Attributes>> groups_;
+  std::set<std::uint64_t> group_ids_;
+  std::map<ArrayId, std::shared_ptr<const ArrayEntry>> arrays_;
+  Reverted reverted_{.name = name_, .next_id = state_.next_array};
+};
+
+}  // namespace
+
+Result<Reverted> Revert(CatalogDraft& draft, const Rights& rights, const pb::HistoryEdit& edit) {
+  UPWELL_LET(moment, MomentThatKeeps(draft.before(), edit.revert().moment(), edit.name()));
+  UPWELL_LET(plan, PlanRevert(draft.state(), edit.name(), *moment));
+  if (plan.digest != edit.revert().plan()) {
+    return Error(Code::kShapeChanged, "'{}' keeps being overwritten; stop its writers first",
+                 edit.name());
+  }
+  UPWELL_LET(reverted, Reverter(draft, rights, edit.name(), *moment).Run());
+  reverted.clears = std::move(plan.clears);
+  return std::move(reverted);
+}
+
+}  // namespace upwell

@@ -1,0 +1,44 @@
+// Returns a name, with all below it, to one of its moments.
+//
+// Arrays keep their ids, also those that come back, so a chunk that nobody has written since needs
+// nothing: the moment has kept its image. The log clears the cells that were added since. The
+// client copies those that were overwritten, as writes of the same change.
+#pragma once
+
+#include <vector>
+
+#include "log/catalog_draft.h"
+#include "log/commit_rules.h"
+
+namespace upwell {
+
+struct RevertPlan {
+  struct Copy {
+    ArrayId array{};
+    Box box;
+  };
+  std::vector<Copy> copies;                  // Those of one array are in a row.
+  std::vector<CommittedWrite::Part> clears;  // They meet no copy.
+  std::uint64_t digest = 0;                  // Of the moment and the copies.
+};
+
+// Fails with kNotFound unless the moment exists, and keeps the name.
+Result<std::shared_ptr<const SnapshotEntry>> MomentThatKeeps(const Catalog& catalog,
+                                                             const std::string& moment,
+                                                             const std::string& name);
+
+Result<RevertPlan> PlanRevert(const LogState& state, const std::string& name,
+                              const SnapshotEntry& moment);
+
+struct Reverted {
+  std::string name;
+  std::uint64_t next_id = 0;  // For `LogState::next_array`.
+  std::vector<CommittedWrite::Part> clears;
+  std::vector<ArrayId> arrays;               // Whose readers must look again.
+  std::vector<pb::Edit::AddLayout> layouts;  // For the caller to add again.
+};
+
+// Edits the catalog. Fails with kShapeChanged if the plan is no longer the one that the edit names.
+Result<Reverted> Revert(CatalogDraft& draft, const Rights& rights, const pb::HistoryEdit& edit);
+
+}  // namespace upwell

@@ -1,0 +1,132 @@
+// Works out which cells a revert must copy or clear.
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/limits.h"
+#include "base/sabotage.h"
+#include "base/status.h"
+#include "grid/cuts.h"
+#include "grid/spec.h"
+#include "log/moments.h"
+#include "log/revert.h"
+#include "log/written_regions.h"
+
+namespace upwell {
+namespace {
+
+// A region that the earlier ones would cut into more is copied whole, and so partly twice.
+constexpr std::size_t kMaxCutsOfRegion = 16;
+
+// Cuts `box` down to its cells within `bounds`, and gives the rest.
+std::vector<Box> PeelOff(Box& box, const Box& bounds) {
+  std::vector<Box> rest;
+  for (int dim = 0; dim < box.rank() && box.cell_count() > 0; ++dim) {
+    const Range whole = box[dim];
+    for (const Range& outside : {Range{whole.start, std::min(whole.stop, bounds[dim].start)},
+                                 Range{std::max(whole.start, bounds[dim].stop), whole.stop}}) {
+      if (outside.count() > 0) rest.emplace_back(box)[dim] = outside;
+    }
+    box[dim] = {std::max(whole.start, bounds[dim].start), std::min(whole.stop, bounds[dim].stop)};
+  }
+  return rest;
+}
+
+std::vector<Box> WithoutOverlaps(const std::vector<Box>& boxes) {
+  std::vector<Box> apart;
+  for (std::size_t i = 0; i < boxes.size(); ++i) {
+    std::vector<Box> left{boxes[i]};
+    for (std::size_t earlier = 0; earlier < i && left.size() <= kMaxCutsOfRegion; ++earlier) {
+      for (Box& box : std::exchange(left, {})) {
+        if (MayOverlap(box, boxes[earlier])) {
+          std::ranges::copy(PeelOff(box, boxes[earlier]), std::back_inserter(left));
+        } else {
+          left.push_back(box);
+        }
+      }
+    }
+    if (left.size() > kMaxCutsOfRegion) left = {boxes[i]};
+    apart.insert(apart.end(), left.begin(), left.end());
+  }
+  return apart;
+}
+
+struct SortedCells {
+  std::vector<Box> blank;  // The array had none there.
+  std::vector<Box> held;
+};
+
+// Leaves out the steps that it had dropped.
+SortedCells SortCells(const ArrayEntry& then, const std::vector<Box>& boxes) {
+  Box shape;
+  for (const std::int64_t extent : then.spec.shape) shape.push_back({0, extent});
+  const int order = then.layout->order_dim;
+  const auto add = [&](const Box& box, RangeSet steps, std::vector<Box>& list) {
+    steps.Intersect(RangeSet::Of({box[order]}));
+    for (const auto& [start, stop] : then.dropped.runs()) steps.Remove(start, stop);
+    for (const Range& run : steps.Ranges()) list.emplace_back(box)[order] = run;
+  };
+  const RangeSet all = RangeSet::Of({{0, kMaxExtent}});
+  RangeSet written = all;
+  for (const auto& [start, stop] : then.steps.unwritten.runs()) written.Remove(start, stop);
+  SortedCells sorted;
+  for (Box box : WithoutOverlaps(boxes)) {
+    for (const Box& outside : PeelOff(box, shape)) add(outside, all, sorted.blank);
+    if (box.cell_count() == 0) continue;
+    add(box, then.steps.unwritten, sorted.blank);
+    add(box, written, sorted.held);
+  }
+  return sorted;
+}
+
+void PlanArray(const ArrayEntry& then, WrittenSince written, RevertPlan& plan) {
+  if (written.added.empty() && written.changed.empty()) return;
+  for (const Box& box : SortCells(then, written.changed).held) {
+    plan.copies.push_back({then.id(), box});
+    plan.digest = Checksum(ToString(box), plan.digest + Raw(then.id()));
+  }
+  if (Sabotaged("revert-keeps-added-cells")) return;
+  std::ranges::copy(written.changed, std::back_inserter(written.added));
+  const std::vector<Box> blank = SortCells(then, written.added).blank;
+  const auto widest = std::make_shared<Geometry>(then.geometry());
+  for (const Box& box : blank) {
+    for (int dim = 0; dim < box.rank(); ++dim)
+      widest->shape[dim] = std::max(widest->shape[dim], box[dim].stop);
+    plan.clears.push_back(
+        {widest, box, kClearingId, static_cast<std::uint32_t>(plan.clears.size())});
+  }
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const SnapshotEntry>> MomentThatKeeps(const Catalog& catalog,
+                                                             const std::string& moment,
+                                                             const std::string& name) {
+  UPWELL_TRY(CheckName(name));
+  const auto* found = catalog.snapshots.Get(moment);
+  if (found == nullptr || !(*found)->moment) return MomentHasEnded();
+  if (!(*found)->Sees(name))
+    return Error(Code::kNotFound, "that moment does not keep '{}'; see `upwell history`", name);
+  return *found;
+}
+
+Result<RevertPlan> PlanRevert(const LogState& state, const std::string& name,
+                              const SnapshotEntry& moment) {
+  RevertPlan plan{.digest = Checksum(name, moment.release_key)};
+  state.catalog->ForEachBelow(name, &moment, std::nullopt, [&](const NamedEntry& entry) {
+    if (entry.array && entry.array->original == ArrayId{})
+      PlanArray(*entry.array, RegionsSince(state.history, entry.array->id(), moment.version), plan);
+    return true;
+  });
+  std::int64_t room = kMaxChunksPerCommit;
+  for (const CommittedWrite::Part& part : plan.clears) {
+    room -= Cuts(*part.array->layout, part.box).size();
+    if (room >= 0) continue;
+    return Error(Code::kLimitExceeded,
+                 "more than {} chunks have been added to '{}' since that moment, which is too many "
+                 "for one commit; open it at that moment, and copy back what you need",
+                 kMaxChunksPerCommit, name);
+  }
+  return plan;
+}
+
+}  // namespace upwell

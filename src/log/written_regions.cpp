@@ -1,0 +1,266 @@
+#include "log/written_regions.h"
+
+#include <algorithm>
+
+namespace upwell {
+namespace {
+
+using Filling = pb::WrittenRegions::Filling;
+using WrittenRegion = pb::WrittenRegions::Region;
+using RegionList = google::protobuf::RepeatedPtrField<WrittenRegion>;
+
+// Of one array. A write to steps whose filling is forgotten counts as an overwrite.
+constexpr int kMaxFillings = 16;
+constexpr int kMaxBoxesPerFilling = 32;
+// Past these, regions are joined, and a revert clears or copies more than it must.
+constexpr int kMaxAddedRegions = 4;
+constexpr int kMaxChangedRegions = 32;
+
+Box BoxOfBounds(const std::int64_t* bounds, int rank) {
+  Box box;
+  for (; box.rank() < rank; bounds += 2) box.push_back({bounds[0], bounds[1]});
+  return box;
+}
+
+Box BoxOfRegion(const WrittenRegion& region) {
+  return BoxOfBounds(region.box().data(), std::min(region.box_size() / 2, kMaxRank));
+}
+
+void AppendBounds(const Box& box, google::protobuf::RepeatedField<std::int64_t>& bounds) {
+  for (const Range& range : box) {
+    bounds.Add(range.start);
+    bounds.Add(range.stop);
+  }
+}
+
+void SetBox(WrittenRegion& region, const Box& box) {
+  region.clear_box();
+  AppendBounds(box, *region.mutable_box());
+}
+
+Box HullOfBoth(Box a, const Box& b) {
+  for (int dim = 0; dim < a.rank(); ++dim)
+    a[dim] = {std::min(a[dim].start, b[dim].start), std::max(a[dim].stop, b[dim].stop)};
+  return a;
+}
+
+Box WholeSteps(const Geometry& array, std::int64_t start, std::int64_t stop) {
+  Box box;
+  for (int dim = 0; dim < array.layout->rank; ++dim) box.push_back({0, array.shape[dim]});
+  box[array.layout->order_dim] = {start, stop};
+  return box;
+}
+
+template <typename List, typename Predicate>
+void EraseWhere(List& list, Predicate predicate) {
+  list.erase(std::remove_if(list.begin(), list.end(), predicate), list.end());
+}
+
+bool AreBlank(const ArrayEntry& array, const Range& steps) {
+  const std::int64_t stop = std::min(steps.stop, array.spec.shape[array.layout->order_dim]);
+  return steps.start >= stop || array.steps.unwritten.Covers(steps.start, stop);
+}
+
+// The place of the filling that the box goes on with. None if it may overwrite.
+std::optional<int> FillingFor(const HistoryState& history, const ArrayEntry& array,
+                              const Box& box) {
+  const auto* regions = history.regions.Get(array.id());
+  const Range& steps = box[array.layout->order_dim];
+  if (regions == nullptr || array.published.Touches(steps)) return std::nullopt;
+  const auto& fillings = (*regions)->fillings();
+  const auto filling = std::ranges::find_if(fillings, [&steps](const Filling& one) {
+    return one.start() <= steps.start && steps.stop <= one.stop();
+  });
+  if (filling == fillings.end()) return std::nullopt;
+  const int width = 2 * box.rank();
+  for (int first = 0; first + width <= filling->boxes_size(); first += width) {
+    const std::int64_t* bounds = &filling->boxes()[first];
+    const auto meets = [&bounds](const Range& range) {
+      const std::int64_t* own = std::exchange(bounds, bounds + 2);
+      return own[0] < range.stop && range.start < own[1];
+    };
+    if (std::ranges::all_of(box, meets)) return std::nullopt;
+  }
+  // Thousands of ranks are too many to list. They all write the same steps.
+  const bool lists_all = filling->boxes_size() < kMaxBoxesPerFilling * width;
+  if (!lists_all && steps != Range{filling->start(), filling->stop()}) return std::nullopt;
+  return filling - fillings.begin();
+}
+
+pb::WrittenRegions& EditRegions(HistoryState& history, ArrayId id) {
+  if (!history.regions.contains(id))
+    history.regions.Set(id, std::make_shared<pb::WrittenRegions>());
+  std::shared_ptr<pb::WrittenRegions>& regions = history.regions.Edit(id);
+  if (regions.use_count() > 1) regions = std::make_shared<pb::WrittenRegions>(*regions);
+  regions->set_array(Raw(id));
+  return *regions;
+}
+
+void EndFillings(HistoryState& history, ArrayId id, const Range& steps) {
+  const auto meets = [&steps](const Filling& one) {
+    return one.start() < steps.stop && steps.start < one.stop();
+  };
+  const auto* regions = history.regions.Get(id);
+  if (regions != nullptr && std::ranges::any_of((*regions)->fillings(), meets))
+    EraseWhere(*EditRegions(history, id).mutable_fillings(), meets);
+}
+
+void GoOnFilling(HistoryState& history, const CommittedWrite::Part& part, int place) {
+  auto& fillings = *EditRegions(history, part.array->id()).mutable_fillings();
+  Filling& filling = fillings[place];
+  filling.set_cells(filling.cells() + part.box.cell_count());
+  if (filling.cells() >= WholeSteps(*part.array, filling.start(), filling.stop()).cell_count()) {
+    fillings.DeleteSubrange(place, 1);
+  } else if (filling.boxes_size() < kMaxBoxesPerFilling * 2 * part.box.rank()) {
+    AppendBounds(part.box, *filling.mutable_boxes());
+  }
+}
+
+void FillBlankSteps(HistoryState& history, const CommittedWrite::Part& part, Version version) {
+  const ArrayId id = part.array->id();
+  const Range& steps = part.box[part.array->layout->order_dim];
+  if (const auto* regions = history.regions.Get(id)) {
+    const auto& fillings = (*regions)->fillings();
+    const auto own = std::ranges::find_if(fillings, [&](const Filling& one) {
+      return one.began() == Raw(version) && steps == Range{one.start(), one.stop()};
+    });
+    if (own != fillings.end())
+      return GoOnFilling(history, part, static_cast<int>(own - fillings.begin()));
+  }
+  EndFillings(history, id, steps);
+  if (part.box.cell_count() == WholeSteps(*part.array, steps.start, steps.stop).cell_count())
+    return;
+  auto& fillings = *EditRegions(history, id).mutable_fillings();
+  if (fillings.size() >= kMaxFillings) fillings.DeleteSubrange(0, 1);
+  Filling& filling = *fillings.Add();
+  filling.set_start(steps.start);
+  filling.set_stop(steps.stop);
+  filling.set_began(Raw(version));
+  GoOnFilling(history, part, fillings.size() - 1);
+}
+
+// No moment lies between the writes after `newest_moment`, so those may share a region.
+void AddRegion(RegionList& regions, int most, const Box& box, Version newest_moment,
+               Version version) {
+  WrittenRegion* nearest = nullptr;
+  std::int64_t least_growth = INT64_MAX;
+  int older = 0;
+  for (WrittenRegion& region : regions) {
+    if (region.version() <= Raw(newest_moment)) {
+      ++older;
+      continue;
+    }
+    const Box old = BoxOfRegion(region);
+    const std::int64_t growth = HullOfBoth(old, box).cell_count() - old.cell_count();
+    if (growth <= least_growth) std::tie(nearest, least_growth) = std::pair(&region, growth);
+  }
+  const bool is_full = regions.size() >= most;
+  if (nearest != nullptr && (least_growth / 2 <= box.cell_count() || (is_full && older < 2)))
+    return SetBox(*nearest, HullOfBoth(BoxOfRegion(*nearest), box));
+  if (is_full) {
+    SetBox(regions[1], HullOfBoth(BoxOfRegion(regions[0]), BoxOfRegion(regions[1])));
+    regions.DeleteSubrange(0, 1);
+  }
+  WrittenRegion& region = *regions.Add();
+  SetBox(region, box);
+  region.set_version(Raw(version));
+}
+
+bool MaySnapshotSee(const Catalog& catalog, ArrayId id) {
+  const auto* array = catalog.arrays.Get(id);
+  return catalog.history().At(id, Version{}) != nullptr ||
+         (array != nullptr && catalog.history().IsSeen((*array)->spec.name));
+}
+
+}  // namespace
+
+bool WouldOverwrite(const HistoryState& history, const ArrayEntry& array, const Box& box) {
+  return !AreBlank(array, box[array.layout->order_dim]) && !FillingFor(history, array, box);
+}
+
+void WriteTracker::Judge(HistoryState& history, const Catalog& before, const CommittedWrite& write,
+                         bool is_revert) {
+  filled_since_.clear();
+  for (const CommittedWrite::Part& part : write.parts) {
+    Version& since = filled_since_.emplace_back();
+    const auto* old = before.arrays.Get(part.array->id());
+    const Range& steps = part.box[part.array->layout->order_dim];
+    if (part.box.cell_count() == 0 || (old != nullptr && (*old)->original != ArrayId{})) {
+      since = kLatest;  // A revert has second layouts follow by themselves.
+    } else if (!is_revert && (old == nullptr || AreBlank(**old, steps))) {
+      since = write.version;
+      if (!part.clears()) FillBlankSteps(history, part, write.version);
+    } else if (const auto place = is_revert ? std::nullopt : FillingFor(history, **old, part.box)) {
+      since = Version{history.regions.at(part.array->id())->fillings(*place).began()};
+      GoOnFilling(history, part, *place);
+    } else {
+      EndFillings(history, part.array->id(), steps);
+    }
+  }
+}
+
+void WriteTracker::Record(LogState& state, const CommittedWrite& write) const {
+  const Catalog& catalog = *state.catalog;
+  const auto* newest = catalog.moments().Before({kLatest, ""});
+  if (newest == nullptr) return;
+  const Version newest_moment = newest->first.first;
+  for (std::size_t i = 0; i < write.parts.size(); ++i) {
+    const CommittedWrite::Part& part = write.parts[i];
+    const bool adds = filled_since_[i] == write.version;
+    // The write that began these steps has recorded all of them.
+    if (!adds && filled_since_[i] > newest_moment) continue;
+    if (!MaySnapshotSee(catalog, part.array->id())) continue;
+    pb::WrittenRegions& regions = EditRegions(state.history, part.array->id());
+    if (const Range& steps = part.box[part.array->layout->order_dim]; adds) {
+      AddRegion(*regions.mutable_added(), kMaxAddedRegions,
+                WholeSteps(*part.array, steps.start, steps.stop), newest_moment, write.version);
+    } else {
+      AddRegion(*regions.mutable_changed(), kMaxChangedRegions, part.box, newest_moment,
+                write.version);
+    }
+  }
+}
+
+WrittenSince RegionsSince(const HistoryState& history, ArrayId array, Version moment) {
+  const auto* regions = history.regions.Get(array);
+  if (regions == nullptr) return {};
+  const auto later = [moment](const RegionList& list) {
+    std::vector<Box> boxes;
+    for (const WrittenRegion& region : list) {
+      if (region.version() > Raw(moment)) boxes.push_back(BoxOfRegion(region));
+    }
+    return boxes;
+  };
+  return {later((*regions)->added()), later((*regions)->changed())};
+}
+
+void ForgetNeedlessRegions(LogState& state) {
+  const Catalog& catalog = *state.catalog;
+  const Version oldest =
+      catalog.moments().empty() ? kLatest : catalog.moments().begin()->first.first;
+  for (const auto all = state.history.regions; const auto& [id, regions] : all) {
+    const auto array = catalog.Find(id);
+    const auto is_over = [&array](const Filling& one) {
+      return !array || array->published.Covers(one.start(), one.stop()) ||
+             array->dropped.Covers(one.start(), one.stop());
+    };
+    const auto is_needless = [until = MaySnapshotSee(catalog, id) ? oldest : kLatest](
+                                 const WrittenRegion& one) { return one.version() <= Raw(until); };
+    const auto count = [](const auto& list, const auto& predicate) {
+      return std::ranges::count_if(list, predicate);
+    };
+    const auto needless = count(regions->fillings(), is_over) +
+                          count(regions->added(), is_needless) +
+                          count(regions->changed(), is_needless);
+    if (needless == regions->fillings_size() + regions->added_size() + regions->changed_size()) {
+      state.history.regions.Erase(id);
+    } else if (needless > 0) {
+      pb::WrittenRegions& kept = EditRegions(state.history, id);
+      EraseWhere(*kept.mutable_fillings(), is_over);
+      EraseWhere(*kept.mutable_added(), is_needless);
+      EraseWhere(*kept.mutable_changed(), is_needless);
+    }
+  }
+}
+
+}  // namespace upwell

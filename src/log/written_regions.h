@@ -1,0 +1,40 @@
+// Remembers where arrays were written: to tell an overwrite from a first write, and so that a
+// revert need only touch what has changed since its moment.
+#pragma once
+
+#include <vector>
+
+#include "log/commit_rules.h"
+#include "log/state.h"
+
+namespace upwell {
+
+// Whether a write of the box would now count as an overwrite. docs/history.md has the rule.
+bool WouldOverwrite(const HistoryState& history, const ArrayEntry& array, const Box& box);
+
+// Follows one write after another, and keeps its buffer between them.
+class WriteTracker {
+ public:
+  // Call first. `before` is the catalog that the change met.
+  void Judge(HistoryState& history, const Catalog& before, const CommittedWrite& write,
+             bool is_revert);
+  bool Overwrites(std::size_t part) const { return filled_since_[part] == Version{}; }
+  // Call once the change has its moment, if it gets one.
+  void Record(LogState& state, const CommittedWrite& write) const;
+
+ private:
+  // For each part, when its steps were first written. Zero if it overwrites.
+  std::vector<Version> filled_since_;
+};
+
+// Where an array that the moment of that version sees may differ from it. The boxes may overlap.
+struct WrittenSince {
+  std::vector<Box> added;  // Here, only cells that the moment takes for unwritten may differ.
+  std::vector<Box> changed;
+};
+WrittenSince RegionsSince(const HistoryState& history, ArrayId array, Version moment);
+
+// Takes time in proportion to what is remembered, so it is for checkpoints.
+void ForgetNeedlessRegions(LogState& state);
+
+}  // namespace upwell

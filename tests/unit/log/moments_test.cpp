@@ -1,0 +1,153 @@
+// Which moments the log keeps.
+#include "log/moments.h"
+
+#include "base/limits.h"
+#include "log/catalog_rules.h"
+#include "log/revert.h"
+#include "unit/log/test_log.h"
+
+namespace upwell {
+namespace {
+
+class Moments : public testing::Test {
+ protected:
+  Moments() {
+    for (const int node : {1, 2}) log_.Serve(0, log_.Register(node));
+    pb::Record record = log_.NewChange();
+    auto& create = *record.mutable_change()->add_edits()->mutable_create_array();
+    Encode(*CompleteSpec({.name = "run/sst", .shape = {1000, 3000}, .dtype = "int8"}),
+           create.mutable_spec());
+    create.mutable_shard_strides()->Resize(2, 0);
+    log_.Accept(record);
+  }
+
+  const Catalog& catalog() const { return *log_.state().catalog; }
+  std::vector<MomentPtr> All() const { return MomentsOf(catalog(), ""); }
+
+  void Write(const Box& box) {
+    pb::Record record = log_.NewChange();
+    pb::Part& part = *record.mutable_change()->add_parts();
+    part.set_array(Raw(catalog().names.at("run/sst")));
+    Encode(box, part.mutable_box());
+    record.mutable_change()->set_acks_checked_at(Raw(log_.state().version));
+    log_.Accept(record);
+  }
+
+  void WriteByRanks(std::int64_t step) {
+    for (std::int64_t rank = 0; rank < 3000; ++rank, log_.time += 1ms)
+      Write({{step, step + 1}, {rank * 7 % 3000, rank * 7 % 3000 + 1}});
+  }
+
+  Status Edit(const pb::Edit& edit) {
+    pb::Record record = log_.NewChange();
+    *record.mutable_change()->add_edits() = edit;
+    return log_.Append(record);
+  }
+
+  void CreateAndDelete(const std::string& name) {
+    log_.Create(name, 1);
+    pb::Edit edit;
+    edit.set_remove(name);
+    ASSERT_TRUE(Edit(edit).ok());
+  }
+
+  const Box first_step_{{0, 1}, {0, 3000}};
+  TestLog log_{1};
+};
+
+TEST_F(Moments, RanksThatWriteAStepNeedNoneAndShareOneWhenTheyWriteItAgain) {
+  WriteByRanks(0);
+  EXPECT_TRUE(All().empty());
+  const Version whole = log_.state().version;
+  WriteByRanks(0);
+  ASSERT_EQ(All().size(), 1);
+  EXPECT_EQ(All()[0]->version, whole);
+}
+
+TEST_F(Moments, ALongBurstSharesThemButNeverLosesWhatWasFirstWrittenDuringIt) {
+  for (int i = 0; i < 1000; ++i, log_.time += 1ms) Write(first_step_);
+  EXPECT_EQ(All().size(), 8);
+  Write({{1, 2}, {0, 3000}});
+  const Version written = log_.state().version;
+  Write({{1, 2}, {0, 3000}});
+  EXPECT_EQ(All().back()->version, written);
+}
+
+TEST_F(Moments, OldOverwritesAreThinnedButNeverTheFirstNorADelete) {
+  Write(first_step_);
+  std::set<Version> kept{log_.state().version};
+  for (int i = 0; i < 2000; ++i, log_.time += 40s) {
+    Write(first_step_);
+    if (i % 100 != 0) continue;
+    CreateAndDelete("run/other/a");
+    kept.insert(All().back()->version);
+  }
+  EXPECT_EQ(All().size(), 200 + kept.size());
+  for (const MomentPtr& moment : All()) kept.erase(moment->version);
+  EXPECT_TRUE(kept.empty());
+}
+
+TEST_F(Moments, EndAfterADayAndLeaveNothingBehind) {
+  Write(first_step_);
+  Write(first_step_);
+  CreateAndDelete("a");
+  pb::Edit expire;
+  expire.mutable_history()->set_expire(true);
+  log_.time += 24h - 1s;
+  ASSERT_TRUE(Edit(expire).ok());
+  EXPECT_EQ(All().size(), 2);
+  log_.time += 1s;
+  ASSERT_TRUE(Edit(expire).ok());
+  pb::Record checkpoint;
+  checkpoint.set_checkpoint(true);
+  log_.Accept(checkpoint);
+  EXPECT_TRUE(catalog().snapshots.empty() && catalog().history().by_name().empty());
+  EXPECT_TRUE(log_.state().history.empty());
+}
+
+TEST_F(Moments, TheOldestGoWhenThereAreTooMany) {
+  for (int i = 0; i < kMaxMoments + 5; ++i, log_.time += 1s) CreateAndDelete(fmt::format("a{}", i));
+  EXPECT_EQ(All().size(), kMaxMoments);
+  EXPECT_EQ(All().front()->subject, "a5");
+  EXPECT_EQ(WholeFromUs(log_.state().history.settings, "a0", log_.time / 1us), 4s / 1us + 1);
+}
+
+TEST_F(Moments, ARevertCopiesOnlyWhatWasOverwrittenAndIsRefusedIfMoreHasBeenSince) {
+  Write({{0, 500}, {0, 3000}});
+  Write({{7, 8}, {10, 20}});
+  for (int step = 500; step < 600; ++step) Write({{step, step + 1}, {0, 3000}});
+  const RevertPlan plan = *PlanRevert(log_.state(), "run", *All()[0]);
+  ASSERT_EQ(plan.copies.size(), 1);
+  EXPECT_EQ(plan.copies[0].box, (Box{{7, 8}, {10, 20}}));
+  ASSERT_EQ(plan.clears.size(), 1);
+  EXPECT_EQ(plan.clears[0].box, (Box{{500, 600}, {0, 3000}}));
+
+  Write({{300, 301}, {0, 1}});
+  pb::Edit edit;
+  edit.mutable_history()->set_name("run");
+  edit.mutable_history()->mutable_revert()->set_moment(NameOfMoment(*All()[0]));
+  edit.mutable_history()->mutable_revert()->set_plan(plan.digest);
+  EXPECT_EQ(Edit(edit).code(), Code::kShapeChanged);
+}
+
+// Its target is taken, which a rename that had begun to move entries would meet first.
+TEST(HugeRename, IsRefusedBeforeAnythingIsMoved) {
+  TestLog log(1);
+  log.Create("taken", 1);
+  LogState state = log.state();
+  Catalog catalog = *state.catalog;
+  const auto none = std::make_shared<const Attributes>();
+  for (const char* name : {"runs", "runs-2", "runs0"}) catalog.PutGroup(name, none);
+  for (int i = 0; i < 340'000; ++i) catalog.PutGroup(fmt::format("runs/{}", i), none);
+  EXPECT_EQ(LeastChargeBelow(catalog, "runs"), 340'000 * ChargeFor("", Attributes()));
+  state.catalog = std::make_shared<const Catalog>(catalog);
+  log.machine.Restore(state);
+  pb::Record record = log.NewChange();
+  pb::Edit::Rename& rename = *record.mutable_change()->add_edits()->mutable_rename();
+  rename.set_from("runs");
+  rename.set_to("taken");
+  EXPECT_EQ(log.Append(record).code(), Code::kLimitExceeded);
+}
+
+}  // namespace
+}  // namespace upwell
