@@ -19,6 +19,7 @@
 #include "node/member/old_nodes.h"
 #include "node/member/reach_check.h"
 #include "node/operator/backup_service.h"
+#include "node/operator/history_service.h"
 #include "node/operator/inspect.h"
 #include "node/operator/status_service.h"
 #include "node/operator/stored_sizes.h"
@@ -72,7 +73,7 @@ class Node {
     pieces_.OnRecord(applied);
     dirty_.OnRecord(applied);
     mender_.OnRecord(applied);
-    Audit(log_, applied);
+    auditor_.OnRecord(applied);
     if (applied.write) layouts_.OnCommit(*applied.write);
   }
 
@@ -110,6 +111,7 @@ class Node {
     tasks_.Spawn(mender_.Run());
     tasks_.Spawn(doctor_.Run());
     tasks_.Spawn(layouts_.Run());
+    tasks_.Spawn(history_.Run());
     tasks_.Spawn(disk_probe_.Run(options_.failure_timeout / 4));
     if (options_.process_memory.resident_bytes) tasks_.Spawn(tiers_.memory().WatchProcess());
     tasks_.Spawn(TidyCaches(log_, options_, tiers_));
@@ -202,6 +204,7 @@ class Node {
     Route<ComplainMethod>(observer_, &Observer::Complain);
     Route<ProposeMethod>(members_, &MemberService::Propose);
     Route<EvictMethod>(inspector_, &Inspector::Evict);
+    Route<HistoryMethod>(history_, &HistoryService::Serve);
     Route<LossesMethod>(losses_, &LossService::Serve);
     Route<BrowseMethod>(attach_guard_, &AttachGuard::Browse);
     Route<ExtendManifestMethod>(attach_guard_, &AttachGuard::Extend);
@@ -390,6 +393,13 @@ class Node {
   LayoutBuilder layouts_{log_, options_, world_.runtime, counters_, tiers_.memory(), *usage_};
   SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader(), archive_, pulse_};
   AttachGuard attach_guard_{log_, sources_};
+  Auditor auditor_{log_};
+  const std::function<bool()> archive_is_full_ = [this] {
+    return archiver_.trouble().code() == Code::kNoSpace ||
+           checkpointer_.trouble().code() == Code::kNoSpace ||
+           pulse_.trouble().code() == Code::kNoSpace;
+  };
+  HistoryService history_{log_, options_, world_.runtime, barriers_, appender_, archive_is_full_};
   WaitService waits_{log_};
   StatusService status_{log_,       options_,   counters_,         barriers_, tiers_,
                         pieces_,    dirty_,     images_,           archiver_, scrubber_,

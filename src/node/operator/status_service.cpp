@@ -3,6 +3,7 @@
 #include "log/catalog_rules.h"
 #include "log/datasets.h"
 #include "node/access/access_control.h"
+#include "node/operator/history_service.h"
 
 namespace upwell {
 namespace {
@@ -32,6 +33,8 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const
   if (log_.IsCommitter() && log_.state().level >= Level::kRelease05) {
     for (std::string& note : PausedRetention(*log_.state().catalog, rights))
       status.add_advice(std::move(note));
+    if (std::string reach = ReachOfHistory(log_.state()); !reach.empty())
+      status.add_advice(std::move(reach));
   }
   if (freshness_.IsUnheard())
     status.add_advice(
