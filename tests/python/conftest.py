@@ -53,6 +53,7 @@ def name(store):
     yield name
     if name in store:
         store.delete(name)
+    store.purge(name)
     deadline = time.monotonic() + 30  # A failed attempt is removed in the background.
     while unfinished := set(store.list(hidden=True)) - set(store.list()):
         if time.monotonic() > deadline:

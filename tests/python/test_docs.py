@@ -42,6 +42,12 @@ def test_the_recipes_for_forecasts(tmp_path):
         run(["python", "-c", code], tmp_path, UPWELL_CLUSTER=cluster.address)
 
 
+def test_the_history_page(tmp_path):
+    code = "".join(code for _, code in examples("docs/history.md"))
+    with upwell.local_cluster(nodes=2) as cluster:
+        assert "deleted" in run(["python", "-c", code], tmp_path, UPWELL_CLUSTER=cluster.address)
+
+
 def test_the_guide(tmp_path):
     steps = [
         code if language == "sh" else f"python - <<'END'\n{code}END\n"

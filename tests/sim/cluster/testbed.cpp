@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "client/catalog/admin.h"
+#include "client/catalog/history.h"
 #include "client/catalog/snapshots.h"
 #include "client/cluster/metadata.h"
 #include "client/write/write.h"
@@ -245,6 +246,7 @@ Task<> Testbed::RemoveEverything() {
   for (const ArrayInfo& array : listing->arrays)
     removal.edits.emplace_back(edit::Remove{array.spec.name});
   (void)co_await Commit(client, removal);
+  (void)co_await PurgeHistory(client, "");
   co_await Flush();
   const auto holds_cells = [](const auto& object) {
     return object.first.starts_with("shards/") || object.first.starts_with("manifests/");

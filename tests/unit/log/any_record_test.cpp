@@ -5,7 +5,11 @@
 #include "log/breadth.h"
 #include "log/catalog_writer.h"
 #include "log/disturbance.h"
+#include "log/edits.h"
+#include "log/catalog_rules.h"
+#include "log/moments.h"
 #include "log/prepared.h"
+#include "log/revert.h"
 #include "log/source_rules.h"
 #include "unit/log/test_log.h"
 
@@ -26,6 +30,19 @@ class RecordMaker {
     bytes[Below(std::ssize(bytes))] = static_cast<char>(random_());
     pb::Record spoiled;
     return spoiled.ParseFromString(bytes) ? spoiled : record;
+  }
+
+  // One of the edits that move names, alone, so that most are accepted.
+  pb::Record NextEditOfNames() {
+    for (;;) {
+      pb::Record record = log_.NewChange();
+      pb::Edit& edit = *record.mutable_change()->add_edits();
+      MakeEdit(edit);
+      if (MayVisitCatalog(record.change()) || edit.has_create_array() || edit.has_add_layout() ||
+          edit.has_take_snapshot() || edit.has_release_snapshot_by_name() || edit.has_drop()) {
+        return record;
+      }
+    }
   }
 
  private:
@@ -114,6 +131,27 @@ class RecordMaker {
     attach.mutable_source()->set_stop(Mostly(4 * Below(4)));
   }
 
+  void MakeHistoryEdit(pb::HistoryEdit& edit) {
+    edit.set_name(Name());
+    const std::vector<MomentPtr> moments = MomentsOf(*state_.catalog, "");
+    switch (Below(moments.empty() ? 4 : 24)) {
+      case 0:
+        return edit.set_keep_us(Mostly(Below(2)));
+      case 1:
+        return edit.set_purge(true);
+      case 2:
+        return edit.set_expire(true);
+      case 3:
+        return edit.set_forget_through(Position() / 2);
+      default:
+        const SnapshotEntry& moment = *moments[Below(std::ssize(moments))];
+        if (Below(3) == 0) edit.set_name(moment.subject);
+        edit.mutable_revert()->set_moment(NameOfMoment(moment));
+        if (const auto plan = PlanRevert(state_, edit.name(), moment); plan.ok())
+          edit.mutable_revert()->set_plan(plan->digest);
+    }
+  }
+
   void MakeEdit(pb::Edit& edit) {
     // Field numbers have gaps, which the draw skips.
     std::int64_t kind = Below(pb::Edit::kAttach + 1);
@@ -126,16 +164,20 @@ class RecordMaker {
     if (Below(20) == 0) kind = pb::Edit::kClearCells;
     if (Below(20) == 0) kind = pb::Edit::kNoteServed;
     if (Below(12) == 0) kind = pb::Edit::kDeclare;
+    if (Below(8) == 0) kind = pb::Edit::kHistory;
     switch (static_cast<pb::Edit::KindCase>(kind)) {
       case pb::Edit::KIND_NOT_SET:
       case pb::Edit::kCreateArray:
         return MakeArray(*edit.mutable_create_array());
       case pb::Edit::kCreateGroup:
         return edit.mutable_create_group()->set_name(Name());
+      case pb::Edit::kHistory:
+        return MakeHistoryEdit(*edit.mutable_history());
       case pb::Edit::kRemove:
         return edit.set_remove(Name());
       case pb::Edit::kRename:
         edit.mutable_rename()->set_from(Name());
+        edit.mutable_rename()->set_replace(Below(2) == 0);
         return edit.mutable_rename()->set_to(Name());
       case pb::Edit::kSetAttributes:
         edit.mutable_set_attributes()->set_array(Below(2) * Array());
@@ -358,6 +400,17 @@ void ExpectSound(const LogState& state) {
     EXPECT_FALSE(recounted.DisagreesWithGroup(array->spec));
     EXPECT_FALSE(state.catalog->DisagreesWithGroup(array->spec));
   }
+  EXPECT_EQ(recounted.group_names().size(), recounted.groups.size());
+  EXPECT_EQ(state.catalog->group_names().size(), recounted.groups.size());
+  recounted.ForEachBelow("", nullptr, std::nullopt, [&](const NamedEntry& entry) {
+    const std::string above = ParentOf(entry.name);
+    const bool is_copy = entry.array && entry.array->original != ArrayId{};
+    EXPECT_TRUE(is_copy ? recounted.names.contains(above) : above.empty() || recounted.groups.contains(above)) << entry.name;
+    EXPECT_NE(recounted.names.contains(entry.name), recounted.groups.contains(entry.name));
+    return true;
+  });
+  for (const auto& [key, former] : recounted.history().by_name())
+    EXPECT_TRUE(recounted.history().NewestViewer(former->name, former->until)) << former->name;
   EXPECT_FALSE(state.nodes.contains(NodeId{}));
   for (const auto& [id, member] : state.members) EXPECT_TRUE(state.nodes.contains(member.node));
   for (const ShardEntry& shard : state.shards) {
@@ -391,6 +444,39 @@ TEST(AnyRecord, IsRefusedWithoutTraceOrLeavesAStateThatCanBeStored) {
     writes += log.machine.unarchived().size();
   }
   EXPECT_GT(writes, 100) << "the records no longer reach the rules for writes";
+}
+
+// By name, the digests of what the snapshot keeps of `catalog`, or sees there if it `looks_back`.
+std::map<std::string, std::uint64_t> Kept(const Catalog& catalog, const SnapshotEntry& snapshot, bool looks_back) {
+  std::map<std::string, std::uint64_t> kept;
+  catalog.ForEachBelow("", looks_back ? &snapshot : nullptr, std::nullopt, [&](const NamedEntry& one) {
+    if (looks_back || snapshot.Sees(one.name))
+      kept[one.name] = one.array ? DigestOf(*one.array) : DigestOf(one.name, *one.group);
+    EXPECT_TRUE(!looks_back || !one.array || catalog.Find(one.array->id(), snapshot) == one.array);
+    return true;
+  });
+  return kept;
+}
+
+TEST(AnySnapshotOrMoment, ShowsItsVersionThroughAnyRevertsAndPurges) {
+  int reverts = 0;
+  for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    TestLog log(kShards);
+    RecordMaker maker(log, seed);
+    std::map<Version, std::shared_ptr<const Catalog>> catalogs;
+    for (int i = 0; i < 400 && !HasFailure(); ++i) {
+      SCOPED_TRACE(testing::Message() << "seed " << seed << ", edit " << i);
+      const pb::Record record = maker.NextEditOfNames();
+      const bool accepted = log.Append(record).ok();
+      const Catalog& now = *(catalogs[log.state().version] = log.state().catalog);
+      if (!accepted) continue;
+      reverts += record.change().edits(0).history().has_revert() ? 1 : 0;
+      ExpectSound(log.state());
+      for (const auto& [name, snapshot] : now.snapshots)
+        EXPECT_EQ(Kept(now, *snapshot, true), Kept(*catalogs.at(snapshot->version), *snapshot, false));
+    }
+  }
+  EXPECT_GT(reverts, 500);
 }
 
 // Whether a read of the step, or a wait for it, that succeeded before must now have another
