@@ -138,6 +138,7 @@ class Reverter {
   Status RestoreArray(const ArrayEntry& then) {
     const std::string& name = then.spec.name;
     if (draft_.now().groups.contains(name)) return IsInTheWay(name);
+    UPWELL_TRY(rights_.CheckReadFound(present_.LatestName(Raw(then.id()), name)));
     const auto now = present_.Find(then.id());
     const auto latest = present_.FindLatest(then.id());
     auto entry = std::make_shared<ArrayEntry>(then);

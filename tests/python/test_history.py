@@ -44,7 +44,7 @@ def contents(group):
                 rows.append(array[step].tobytes())
             except upwell.Dropped:
                 rows.append(None)
-        seen[path] = (array.shape, dict(array.attrs), array.latest(), rows)
+        seen[path] = (array.shape, repr(dict(array.attrs)), array.latest(), rows)
     return seen
 
 

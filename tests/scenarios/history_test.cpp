@@ -102,7 +102,7 @@ TEST_F(ArrayWithHistory, GivesNoCellsThatWereFetchedAheadBeforeARevert) {
 }
 
 TEST_F(ArrayWithHistory, LosesItsOldestMomentsWhenTheArchiveIsFull) {
-  scenario_.cluster.archive.conditions.capacity_bytes = 24 * kBytes;
+  scenario_.cluster.archive.capacity_bytes = 24 * kBytes;
   for (char value = '0'; value < '0' + 40; ++value) {
     Fill(value);
     const Duration began = world_.now();
