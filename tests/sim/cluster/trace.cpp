@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/ids.h"
 #include "log/records.pb.h"
 #include "wire/envelope.h"
 
