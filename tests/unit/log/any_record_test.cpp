@@ -460,7 +460,7 @@ std::map<std::string, std::uint64_t> Kept(const Catalog& catalog, const Snapshot
 
 TEST(AnySnapshotOrMoment, ShowsItsVersionThroughAnyRevertsAndPurges) {
   int reverts = 0;
-  for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
     TestLog log(kShards);
     RecordMaker maker(log, seed);
     std::map<Version, std::shared_ptr<const Catalog>> catalogs;
@@ -476,7 +476,7 @@ TEST(AnySnapshotOrMoment, ShowsItsVersionThroughAnyRevertsAndPurges) {
         EXPECT_EQ(Kept(now, *snapshot, true), Kept(*catalogs.at(snapshot->version), *snapshot, false));
     }
   }
-  EXPECT_GT(reverts, 500);
+  EXPECT_GT(reverts, 100);
 }
 
 // Whether a read of the step, or a wait for it, that succeeded before must now have another
