@@ -176,7 +176,8 @@ void Catalog::Preserve(const std::string& name, Version version) {
 }
 
 void Catalog::PreserveFrom(const Catalog& before, const std::string& name, Version version) {
-  if (!history_.IsSeen(name)) return;
+  // A snapshot that this very change takes sees the change.
+  if (!history_.NewestViewer(name, version) || history_.by_name().contains({name, version})) return;
   const ArrayId* id = before.names.Get(name);
   const auto* group = before.groups.Get(name);
   history_.Add({name, version, id != nullptr ? before.Find(*id) : nullptr,

@@ -75,7 +75,7 @@ TEST_F(History, ShowsEachSnapshotItsCatalogAndKeepsNothingElse) {
     for (auto more = random() % 3; more > 0; --more) path += std::string("/") + parts[random() % 3];
     return path;
   };
-  std::map<std::string, std::shared_ptr<const Catalog>> copies;
+  std::map<Version, std::shared_ptr<const Catalog>> copies;
   const std::uint64_t first_id = state().next_array;
   std::size_t most_kept = 0;
   for (int round = 0; round < 3'000; ++round) {
@@ -94,10 +94,18 @@ TEST_F(History, ShowsEachSnapshotItsCatalogAndKeepsNothingElse) {
         rename->set_to(name());
       }
       std::ignore = Append(record);
-    } else if (copies.erase(snapshot) > 0) {
+    } else if (catalog().snapshots.contains(snapshot)) {
       Release(snapshot);
-    } else if (Take(snapshot, random() % 4 == 0 ? "" : name()).ok()) {
-      copies[snapshot] = state().catalog;
+    } else {
+      std::ignore = Take(snapshot, random() % 4 == 0 ? "" : name());
+    }
+    copies[state().version] = state().catalog;
+    if (catalog().moments().size() > 4) {
+      pb::Record record = NewChange();
+      record.mutable_change()->add_edits()->mutable_history()->set_forget_through(
+          Raw(catalog().moments().begin()->second->version));
+      Accept(record);
+      copies[state().version] = state().catalog;
     }
 
     const Catalog restored = *Decode(Encode(state()).catalog());
@@ -106,8 +114,9 @@ TEST_F(History, ShowsEachSnapshotItsCatalogAndKeepsNothingElse) {
     const auto levels = random() % 2 == 0 ? std::nullopt : std::optional<int>(random() % 3);
     ASSERT_EQ(Listed(catalog(), top, nullptr, levels), Expected(catalog(), "", top, levels));
     std::set<const FormerEntry*> seen;
-    for (const auto& [taken, then] : copies) {
-      const SnapshotEntry& entry = *catalog().snapshots.at(taken);
+    for (const auto& [taken, shared] : catalog().snapshots) {
+      const SnapshotEntry& entry = *shared;
+      const std::shared_ptr<const Catalog>& then = copies.at(entry.version);
       ASSERT_EQ(Listed(restored, top, &entry, levels), Expected(*then, entry.subject, top, levels));
       for (std::uint64_t id = first_id; id < state().next_array; ++id) {
         const auto array = then->Find(ArrayId{id});
