@@ -12,6 +12,7 @@
 #include <csignal>
 #include <deque>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "base/status.h"
@@ -127,6 +128,38 @@ bool OpenAs(int fd, const char* path, int flags) {
   return opened == fd || (opened >= 0 && dup2(opened, fd) == fd && close(opened) == 0);
 }
 
+// In the lock's file. A full disk must not keep a daemon from starting.
+bool NoteOwnPid() {
+  const pid_t own = getpid();
+  return write(kLockFd, &own, sizeof own) >= 0 || errno == ENOSPC || errno == EDQUOT;
+}
+
+// Whether a thread of that process has begun to end, and is not yet a zombie. See proc_pid_stat(5).
+bool IsEnding(pid_t pid) {
+  constexpr unsigned kExitingFlag = 4;
+  std::error_code gone;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), gone);
+       !gone && thread != std::filesystem::directory_iterator(); thread.increment(gone)) {
+    std::string line;
+    std::getline(std::ifstream(thread->path() / "stat"), line);
+    std::istringstream fields(line.substr(line.rfind(')') + 1));
+    char state = 0;
+    std::int64_t flags = 0;
+    fields >> state;
+    for (int field = 4; field <= 9; ++field) fields >> flags;
+    if (state != 'Z' && state != 'X' && (flags & kExitingFlag) != 0) return true;
+  }
+  return false;
+}
+
+template <typename Condition>
+bool HoldsBy(std::chrono::steady_clock::time_point deadline, Condition holds) {
+  for (; !holds(); std::this_thread::sleep_for(5ms)) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Daemon::Daemon(const std::filesystem::path& cluster_dir, std::string name)
@@ -134,11 +167,18 @@ Daemon::Daemon(const std::filesystem::path& cluster_dir, std::string name)
       lock_path_(cluster_dir / "run" / (name_ + ".lock")),
       log_path_(cluster_dir / "logs" / (name_ + ".log")) {}
 
+// A process that ends loses its lock first, and its ports and other files only later.
 std::optional<pid_t> Daemon::pid() const {
   const auto file = OpenFile(lock_path_, O_RDONLY);
   struct flock lock = {.l_type = F_WRLCK};
-  if (!file.ok() || fcntl(file->get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
-  return lock.l_pid;
+  if (!file.ok() || fcntl(file->get(), F_GETLK, &lock) != 0) return {};
+  if (lock.l_type != F_UNLCK) return lock.l_pid;
+  pid_t last = 0;
+  if (read(file->get(), &last, sizeof last) != sizeof last ||
+      HoldsBy(std::chrono::steady_clock::now() + kKillTimeout, [&] { return !IsEnding(last); })) {
+    return {};
+  }
+  return last;
 }
 
 Status Daemon::Start(const std::vector<std::string>& command, bool tied) {
@@ -151,12 +191,13 @@ Status Daemon::Start(const std::vector<std::string>& command, bool tied) {
     }
     close(kLockFd);
     struct flock lock = {.l_type = F_WRLCK};
+
     return setsid() >= 0 && prctl(PR_SET_PDEATHSIG, tied ? SIGKILL : 0) == 0 && chdir("/") == 0 &&
            OpenAs(STDIN_FILENO, "/dev/null", O_RDONLY) &&
            OpenAs(STDOUT_FILENO, log_path_.c_str(), O_WRONLY | O_CREAT | O_APPEND) &&
            dup2(STDOUT_FILENO, STDERR_FILENO) >= 0 &&
            OpenAs(kLockFd, lock_path_.c_str(), O_RDWR | O_CREAT) &&
-           fcntl(kLockFd, F_SETLK, &lock) == 0;
+           fcntl(kLockFd, F_SETLK, &lock) == 0 && NoteOwnPid();
   });
   UPWELL_TRY(child);
   child_ = *child;
@@ -202,12 +243,9 @@ Status Kill(const std::vector<Daemon>& daemons) {
   }
   const auto deadline = std::chrono::steady_clock::now() + kKillTimeout;
   for (const Daemon& daemon : daemons) {
-    while (daemon.pid()) {
-      if (std::chrono::steady_clock::now() > deadline) {
-        return Error(Code::kTimedOut, "{} was killed but has not ended; its disk may be stuck",
-                     daemon.name());
-      }
-      std::this_thread::sleep_for(5ms);
+    if (!HoldsBy(deadline, [&] { return !daemon.pid(); })) {
+      return Error(Code::kTimedOut, "{} was killed but has not ended; its disk may be stuck",
+                   daemon.name());
     }
   }
   return {};

@@ -6,6 +6,7 @@ import fcntl
 import json
 import os
 import random
+import selectors
 import shutil
 import socket
 import struct
@@ -106,9 +107,13 @@ class LocalCluster:
 
     def kill(self, *names, number=SIGKILL):
         """Signals the processes all at once, and waits until they have ended."""
+        ends = [os.pidfd_open(self.pid(name)) for name in names]
         for name in names:
             self.signal(name, number)
-        wait_until(lambda: not any(self.pid(name) for name in names))
+        for end in ends:  # Its lock goes before its ports do.
+            with open(end) as file, selectors.DefaultSelector() as selector:
+                selector.register(file, selectors.EVENT_READ)
+                assert selector.select(60), "it has not ended"
 
     def processes(self):
         """The names of those that are running."""
