@@ -69,6 +69,22 @@ Two testers, both models, wrote none of the code. Neither found a stale or torn 
 Late and repeated datagrams were tried only in the simulator. Both testers found the same gap by reading: the clone of a machine that still runs passes for its successor.
 The design let such a word count only towards a replacement. That is no safer, since every change may follow the replacement.
 
+## False words
+
+Our first answer to the clone was an assumption in the README, which only narrowed the promises. The simulator then reproduced it, and also a stale read after
+`drain --dead` was given 2 s after a cut. Both are words that may be false, and both were believed at once.
+
+| Option | Verdict |
+| --- | --- |
+| Believe only the port | Every reboot of two notaries' machines, and so every power cut, would need an operator. |
+| Silence only the notary that is said to be dead | A cloned machine is usually one that hangs, with its clock stopped, and that one cannot be silenced. |
+| A notary is silent while its node is expelled | It could come back between the committer's last look and its record. |
+| Dismiss the whole panel in the log, and wait until it has faded | Built. One running clock in a reader's majority is enough. |
+
+The dismissal is logged when the majority goes missing, and not when the word comes, so the 5.5 s usually pass during the outage. After a power cut of the whole cluster
+they do not, and overwrites and drops wait that long once. What is left takes a false word and a majority of stopped clocks together. No design can exclude it: the
+reader and all whom it asks have then seen nothing happen.
+
 ## What it gained
 
 [Performance](../docs/performance.md) has the runs. The main job waits about a 30th of what it did on 0.4.0, and still three times the target. That is also more than

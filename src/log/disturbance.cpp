@@ -80,6 +80,7 @@ Reach ReachOf(const pb::Record& record) {
     case kDrain:
     case kQuarantine:
     case kNotaryEnded:
+    case kDismiss:
     case kHorizon:
     case kWriteHorizon:
     case kCheckpoint:

@@ -182,6 +182,8 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
       return SeatPanel(state_, record.panel());
     case pb::Record::kNotaryEnded:
       return EndNotary(state_, record.notary_ended());
+    case pb::Record::kDismiss:
+      return DismissPanel(state_, record.dismiss());
     case pb::Record::kClosed:
       state_.closed = record.closed();
       return {};

@@ -19,6 +19,11 @@ Status SeatPanel(LogState& state, const pb::Panel& panel) {
   return {};
 }
 
+Status DismissPanel(LogState& state, std::uint64_t id) {
+  if (id != 0 && state.panel.id() == id) state.panel.set_dismissed(true);
+  return {};
+}
+
 Status EndNotary(LogState& state, std::uint64_t token) {
   for (pb::Notary& seat : *state.panel.mutable_seats()) {
     if (seat.token() == token) seat.set_ended(true);

@@ -286,7 +286,7 @@ class Node {
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_, adaptive_};
   Barriers barriers_{log_, options_, counters_, follower_};
   Notary notary_{log_, options_, world_.runtime, barriers_};
-  Notes notes_{log_, caller_, counters_, follower_, notary_};
+  Notes notes_{log_, options_, caller_, counters_, follower_, notary_};
   Freshness freshness_{log_, world_.runtime, barriers_, notary_};
   AccessControl access_{log_, barriers_, freshness_};
   Relay relay_{log_, options_, follower_, barriers_,

@@ -242,9 +242,16 @@ TEST_F(Notaries, WithMostOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWor
 TEST_F(Notaries, TheReturnOfOneEndsThatWait) {
   const Box box = ChunkAwayFrom(others);
   scenario.cluster.PowerOff(*others[0], 1h);
-  scenario.cluster.PowerOff(*others[1], 5s);
+  scenario.cluster.Reboot(*others[1], 5s);
   EXPECT_THAT(Write(box), testing::AllOf(testing::Gt(5s), testing::Lt(8s)));
   EXPECT_EQ(Finish(), "");
+}
+
+TEST_F(Notaries, ARebootOfAllNeedsNoOperator) {
+  Fetch(chunk);
+  for (Machine& machine : scenario.cluster.machines) scenario.cluster.Reboot(machine, 10ms);
+  EXPECT_LT(Write(chunk), 9s);
+  EXPECT_EQ(ReadAndFinish(), "");
 }
 
 TEST_F(Notaries, TwoThatStopInGoodOrderLeaveNothingToWaitFor) {
@@ -432,6 +439,37 @@ TEST_F(Notaries, ThoseThatAreCutOffFallSilentBeforeAnOperatorTakesThemForDead) {
   Write(box);
   reader->process.Resume();
   EXPECT_EQ(ReadAndFinish(), "");
+}
+
+TEST_F(Notaries, AFalseWordOfAnOperatorJustAfterACutMisleadsNobody) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  reader->process.Freeze();
+  Maroon(others);
+  Silence(committer);
+  world.RunFor(2s);
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  Write(box);
+  reader->process.Resume();
+  EXPECT_EQ(ReadAndFinish(), "");
+}
+
+// The original's clock stands still meanwhile, and a second notary hears only the reader.
+TEST_F(Notaries, AFalseWordOfACloneMisleadsNobody) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  Machine& original = *others[0];
+  for (Process* each : {&reader->process, original.process}) each->Freeze();
+  scenario.cluster.node_options().id = NodeId(original.index + 1);
+  Machine& clone = scenario.cluster.AddMachine();
+  scenario.cluster.Kill(clone, 1ms);
+  clone.dir = original.dir;
+  clone.disk.Restore(original.disk.Copy());
+  Maroon(others);
+  Silence(committer);
+  EXPECT_LT(Write(box), 10s);
+  for (Process* each : {&reader->process, original.process}) each->Resume();
+  EXPECT_FALSE(IsThere());
 }
 
 TEST_F(Notaries, ThoseThatWereTakenForDeadComeBackAndMisleadNobody) {

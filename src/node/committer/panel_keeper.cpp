@@ -21,7 +21,7 @@ Task<> PanelKeeper::Run() {
   for (Version tended_for{};; co_await log_.NextBatch(Now() + tick)) {
     while (!log_.IsCommitter() || state.level < Level::kRelease05) co_await log_.NextBatch();
     const Version changed = std::max(state.map_version, Version{state.panel.since()});
-    if (changed == tended_for && notes_.trouble().ok()) continue;
+    if (changed == tended_for && notes_.trouble().ok() && !state.panel.dismissed()) continue;
     if (co_await Tend()) {
       tended_for = changed;
     } else {
@@ -30,14 +30,34 @@ Task<> PanelKeeper::Run() {
   }
 }
 
+bool PanelKeeper::Runs(const pb::Notary& seat) const {
+  const NodeEntry& node = log_.state().nodes.at(NodeId{seat.node()});
+  return log_.state().InGoodStanding(node.member) &&
+         node.registration.notary().token() == seat.token();
+}
+
+Task<Status> PanelKeeper::Dismiss() {
+  if (log_.state().panel.dismissed()) co_return Status();
+  pb::Record record;
+  record.set_dismiss(log_.state().panel.id());
+  co_return (co_await appender_.Append(std::move(record))).status();
+}
+
 // It tries the notes first, since other records wait while the appender does.
 Task<bool> PanelKeeper::Tend() {
-  if (!notes_.trouble().ok() && !(co_await notes_.Check()).ok()) co_return false;
+  const pb::Panel& seated_panel = log_.state().panel;
+  if (!notes_.trouble().ok()) {
+    // At once, so that it has faded by the time that a machine has rebooted.
+    if (!std::ranges::all_of(seated_panel.seats(), std::bind_front(&PanelKeeper::Runs, this)))
+      (void)co_await Dismiss();
+    if (!(co_await notes_.Check()).ok()) co_return false;
+  }
   const std::vector<pb::Notary> seats = ChooseNotaries(log_.state());
   const auto stays = [](const pb::Notary& chosen, const pb::Notary& seated) {
     return chosen.token() == seated.token() && !seated.ended();
   };
-  if (std::ranges::equal(seats, log_.state().panel.seats(), stays)) co_return true;
+  if (!seated_panel.dismissed() && std::ranges::equal(seats, seated_panel.seats(), stays))
+    co_return true;
   pb::Record record;
   pb::Panel& panel = *record.mutable_panel();
   panel.mutable_seats()->Assign(seats.begin(), seats.end());
@@ -52,18 +72,22 @@ Task<bool> PanelKeeper::Tend() {
 }
 
 Task<Status> PanelKeeper::DeclareDead(NodeId id) {
-  const LogState& state = log_.state();
-  const auto seat = std::ranges::find(state.panel.seats(), Raw(id), &pb::Notary::node);
-  if (seat == state.panel.seats().end() || seat->ended()) co_return Status();
-  const NodeEntry& node = state.nodes.at(id);
-  if (state.InGoodStanding(node.member) && node.registration.notary().token() == seat->token()) {
-    co_return Error(Code::kInvalidArgument,
-                    "node {} is not dead, as far as the cluster has noticed; see `upwell status`",
-                    Raw(id));
+  const pb::Panel& panel = log_.state().panel;
+  for (;; co_await Sleep(options_.failure_timeout / kLooksPerTimeout)) {
+    const auto seat = std::ranges::find(panel.seats(), Raw(id), &pb::Notary::node);
+    if (seat == panel.seats().end() || seat->ended()) co_return Status();
+    if (Runs(*seat)) {
+      co_return Error(Code::kInvalidArgument,
+                      "node {} is not dead, as far as the cluster has noticed; see `upwell status`",
+                      Raw(id));
+    }
+    if (notes_.PanelHasFaded()) {
+      pb::Record record;
+      record.set_notary_ended(seat->token());
+      co_return (co_await appender_.Append(std::move(record))).status();
+    }
+    UPWELL_CO_TRY(co_await Dismiss());
   }
-  pb::Record record;
-  record.set_notary_ended(seat->token());
-  co_return (co_await appender_.Append(std::move(record))).status();
 }
 
 }  // namespace upwell

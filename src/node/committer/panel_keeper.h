@@ -16,11 +16,14 @@ class PanelKeeper {
   Task<> Run();
 
   // Takes an operator's word that the node's seated notary, if it has one, will never run again.
+  // In case that is false, it first has the panel fall silent.
   Task<Status> DeclareDead(NodeId id);
 
  private:
   // Gives whether all is as it should be.
   Task<bool> Tend();
+  bool Runs(const pb::Notary& seat) const;
+  Task<Status> Dismiss();
 
   const LogView& log_;
   const NodeOptions& options_;

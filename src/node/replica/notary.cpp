@@ -9,9 +9,6 @@
 namespace upwell {
 namespace {
 
-// A notary falls silent once its node has been out of touch with the log for this long, which is
-// less than a recovery takes. No note could reach it from a cluster that began anew without it.
-constexpr Duration kLongestOutOfTouch = 5s;
 constexpr std::string_view kNamePrefix = "directory-";
 
 // The name of an empty file, drawn when the directory is first used.
@@ -27,18 +24,22 @@ Task<Result<std::string>> NameOf(Disk& disk, Runtime& runtime) {
 
 }  // namespace
 
+Duration NotaryFadesAfter(const NodeOptions& options) {
+  return std::max<Duration>(5s, options.failure_timeout / 2);
+}
+
 Task<> Notary::Open(Disk& disk) {
   if (options_.release.level < Level::kRelease05) co_return;
   if (const auto name = co_await NameOf(disk, runtime_); name.ok())
-    locks_.push_back(Checksum(fmt::format("{} {} {}", *name, options_.machine, options_.dir)));
+    directory_ = Checksum(fmt::format("{} {} {}", *name, options_.machine, options_.dir));
   auto serving = runtime_.datagrams().Serve(options_.listen, sizeof(NotaryDatagram),
                                             std::bind_front(&Notary::Respond, this));
   if (serving.ok()) {
     serving_ = *std::move(serving);
     // Its port for TCP would prove nothing, since a node that stops lets go of that one first.
     if (!options_.network_stack.empty())
-      locks_.push_back(Checksum(
-          fmt::format("{} {} {}", options_.network_stack, options_.machine, options_.listen)));
+      port_ = Checksum(
+          fmt::format("{} {} {}", options_.network_stack, options_.machine, options_.listen));
   } else {
     spdlog::warn("this node will be no notary: {}", serving.status().message());
   }
@@ -51,8 +52,8 @@ Task<> Notary::Run() {
     const std::scoped_lock lock(mutex_);
     if (!Sabotaged("overlook-new-panel"))
       marks_.Raise(kEveryArray, StepSpan::Whole(), Version{log_.state().panel.since()});
-    answers_until_ =
-        barriers_.fresh_at() + std::max(kLongestOutOfTouch, options_.failure_timeout / 2);
+    if (!log_.state().panel.dismissed())
+      answers_until_ = barriers_.fresh_at() + NotaryFadesAfter(options_);
   }
 }
 
@@ -60,7 +61,8 @@ std::optional<pb::Notary> Notary::Offer() const {
   if (!serving_) return std::nullopt;
   pb::Notary offer;
   offer.set_token(token_);
-  offer.mutable_locks()->Assign(locks_.begin(), locks_.end());
+  offer.set_port(port_);
+  offer.set_directory(directory_);
   offer.set_beside_etcd(options_.beside_etcd);
   return offer;
 }
@@ -92,9 +94,10 @@ Answered<NoteMethod> Notary::Note(const pb::NoteRequest& request) {
     const std::scoped_lock lock(mutex_);
     for (const pb::NoteRequest::Steps& steps : request.steps())
       marks_.Raise(ArrayId{steps.array()}, {steps.start(), steps.stop()}, Version{request.mark()});
-  } else if (std::ranges::find_first_of(locks_, request.to().locks()) != locks_.end() ||
-             Sabotaged("succeed-by-address")) {
-    answer.message.set_is_successor(true);
+  } else if ((port_ != 0 && request.to().port() == port_) || Sabotaged("succeed-by-address")) {
+    answer.message.set_from(pb::NoteResponse::SUCCESSOR);
+  } else if (directory_ != 0 && request.to().directory() == directory_) {
+    answer.message.set_from(pb::NoteResponse::HEIR);
   } else {
     co_return Error(Code::kWrongNode, "it was replaced, and what it replaced may still run");
   }

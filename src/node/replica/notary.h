@@ -19,6 +19,10 @@ namespace upwell {
 
 using NoteMethod = PeerMethod<270, pb::NoteRequest, pb::NoteResponse>;
 
+// A notary falls silent this long after its node last found, by a barrier, that the panel was not
+// dismissed. That is less than a recovery takes, after which no note could reach it.
+Duration NotaryFadesAfter(const NodeOptions& options);
+
 // It keeps its marks only in memory, so each start draws a new token. See docs/protocol.md.
 class Notary {
  public:
@@ -50,7 +54,8 @@ class Notary {
   const std::uint64_t token_ =
       (Sabotaged("keep-token") ? Checksum(options_.listen) : runtime_.Random()) | 1U;
   const NotaryKeys keys_{options_.peer_token};
-  std::vector<std::uint64_t> locks_;  // As in `pb::Notary`.
+  std::uint64_t port_ = 0;  // These two as in `pb::Notary`.
+  std::uint64_t directory_ = 0;
 
   std::mutex mutex_;  // For the next two.
   Marks marks_;

@@ -29,22 +29,32 @@ Task<bool> Notes::AllAnswer(pb::Panel panel) {
   std::vector<Task<Result<pb::NoteResponse>>> calls;
   for (const pb::Notary& seat : panel.seats()) calls.push_back(Tell(seat, {}));
   const auto answers = co_await WhenAll(std::move(calls));
-  co_return std::ranges::all_of(
-      answers, [](const auto& answer) { return answer.ok() && !answer->is_successor(); });
+  co_return std::ranges::all_of(answers, [](const auto& answer) {
+    return answer.ok() && answer->from() == pb::NoteResponse::NOTARY;
+  });
 }
 
 Status Notes::LastingTrouble() const {
   return Now() > troubled_since_ + follower_.Timeout() ? trouble_ : Status();
 }
 
-// A notary that has ended misleads no reader, so it is as good as one that has the note. But the
-// clone of a machine's disk passes for a successor, so its word counts only once the others have
-// had time to answer.
+bool Notes::PanelHasFaded() {
+  const pb::Panel& panel = log_.state().panel;
+  if (Sabotaged("take-word-at-once")) return true;
+  if (!panel.dismissed()) return false;
+  if (std::exchange(dismissed_panel_, panel.id()) != panel.id())
+    faded_at_ = Now() + NotaryFadesAfter(options_) * 11 / 10;  // Their clocks may run slow.
+  return Now() >= faded_at_;
+}
+
+// A notary that has ended misleads no reader, so it is as good as one that has the note. An heir
+// may be the clone of a machine that still runs, so its word counts only once the panel has faded.
 Task<Status> Notes::Deliver(pb::NoteRequest note) {
   const pb::Panel panel = log_.state().panel;
+  const bool has_faded = PanelHasFaded();
   int lacking = Sabotaged("note-at-one-notary") ? std::min(panel.seats_size(), 1)
                                                 : NoteQuorum(panel.seats_size());
-  int successors = 0;
+  int heirs = 0;
   std::size_t under_way = 0;
   std::vector<std::uint32_t> unheard;
   Signal answered;
@@ -52,8 +62,8 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
     const auto answer = co_await Tell(seat, note);
     if (!answer.ok()) {
       unheard.push_back(seat.node());
-    } else if (answer->is_successor()) {
-      ++successors;
+    } else if (answer->from() == pb::NoteResponse::HEIR && !has_faded) {
+      ++heirs;
     } else {
       --lacking;
     }
@@ -69,12 +79,13 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
       calls.Spawn(tell(seat));
     }
   }
-  const MonotonicTime had_time = Now() + follower_.Timeout() / 4;
-  while (lacking > 0 && under_way > 0 &&
-         co_await answered.Wait(successors >= lacking ? had_time : kNever)) {
+  while (lacking > 0 && under_way > 0) co_await answered.Wait();
+  if (lacking <= 0) co_return trouble_ = {};
+  if (heirs >= lacking) {
+    troubled_since_ = Now();  // It needs no operator.
+    co_return trouble_ = {Code::kUnavailable,
+                          "the notaries from before a reboot have not had time to fall silent"};
   }
-  if (successors >= lacking) co_return trouble_ = {};
-
   if (trouble_.ok()) troubled_since_ = Now();
   std::ranges::sort(unheard);
   co_return trouble_ =

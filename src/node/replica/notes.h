@@ -11,9 +11,14 @@ namespace upwell {
 
 class Notes {
  public:
-  Notes(const LogView& log, Caller& caller, Counters& counters, const Follower& follower,
-        Notary& own)
-      : log_(log), caller_(caller), follower_(follower), own_(own), given_(counters["notes"]) {}
+  Notes(const LogView& log, const NodeOptions& options, Caller& caller, Counters& counters,
+        const Follower& follower, Notary& own)
+      : log_(log),
+        options_(options),
+        caller_(caller),
+        follower_(follower),
+        own_(own),
+        given_(counters["notes"]) {}
 
   // For the batch that is to follow the log's present end. On success it may be appended. After a
   // failure it fails at once, until `Check` has succeeded.
@@ -23,6 +28,9 @@ class Notes {
   Task<Status> Check();
   // Whether all of a future panel answer.
   Task<bool> AllAnswer(pb::Panel panel);
+
+  // Whether the log's panel is dismissed, and has had time to fall silent since this first saw so.
+  bool PanelHasFaded();
 
   // Why the last note or check failed, in words for an operator.
   const Status& trouble() const { return trouble_; }
@@ -34,12 +42,15 @@ class Notes {
   Task<Result<pb::NoteResponse>> Tell(pb::Notary seat, pb::NoteRequest note);
 
   const LogView& log_;
+  const NodeOptions& options_;
   Caller& caller_;
   const Follower& follower_;
   Notary& own_;
   std::int64_t& given_;
   Status trouble_;
   MonotonicTime troubled_since_;
+  std::uint64_t dismissed_panel_ = 0;
+  MonotonicTime faded_at_;
 };
 
 }  // namespace upwell

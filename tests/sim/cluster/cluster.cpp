@@ -11,7 +11,11 @@ constexpr DurationRange kRestartDelay{10ms, 2s};
 }  // namespace
 
 Machine::Machine(World& world, std::size_t place)
-    : index(place), host(fmt::format("n{}", place + 1)), address(host + ":7000"), disk(world) {}
+    : index(place),
+      host(fmt::format("n{}", place + 1)),
+      address(host + ":7000"),
+      dir("/" + host),
+      disk(world) {}
 
 Cluster::Cluster(World& world, SimSources& files, ClusterSettings settings)
     : log(world), archive(world), sources(files), world_(world), settings_(std::move(settings)) {
@@ -53,6 +57,11 @@ void Cluster::PowerOff(Machine& machine, Duration downtime) {
   machine.process->PowerOff();
   machine.disk.AfterPowerLoss();
   StartAfter(downtime, machine);
+}
+
+void Cluster::Reboot(Machine& machine, Duration downtime) {
+  ++machine.reboots;
+  PowerOff(machine, downtime);
 }
 
 std::vector<Process*> Cluster::ProcessesBeside(const Machine& machine) {
@@ -98,10 +107,10 @@ void Cluster::Start(Machine& machine) {
   options.listen = options.address = machine.address;
   options.machine = machine.shared_name;
   options.boot_id = machine.boot_id;
-  options.network_stack = machine.host;
+  options.network_stack = fmt::format("{} {}", machine.host, machine.reboots);
   options.rack = machine.rack;
   options.limits.probe_padding_bytes = 2 * kKiB;  // To suit the size of its chunks.
-  options.dir = "/" + machine.host;
+  options.dir = machine.dir;
   options.pid = ++machine.runs;
   options.upkeep_period =
       options.failure_timeout;  // A run with short timeouts is quick throughout.

@@ -30,12 +30,14 @@ struct Machine {
   std::size_t index;
   std::string host;
   std::string address;
+  std::string dir;
   std::string shared_name;  // Its node's setting `machine`.
   std::string boot_id;
   std::string rack;
   SimDisk disk;
   Process* process = nullptr;
   std::int64_t runs = 0;  // The present run reports this as its pid.
+  std::int64_t reboots = 0;
   Future<bool> stop;
   bool drained = false;
   bool dead = false;  // It is not started again.
@@ -54,6 +56,8 @@ class Cluster {
   // Both do nothing unless the node is running. It starts again after `downtime`.
   void Kill(Machine& machine, Duration downtime);
   void PowerOff(Machine& machine, Duration downtime);
+  // As `PowerOff`, and the node's port then no longer proves that its earlier run has ended.
+  void Reboot(Machine& machine, Duration downtime);
 
   // All that one pause would stop with this node: the nodes and clients of its real machine.
   std::vector<Process*> ProcessesBeside(const Machine& machine);

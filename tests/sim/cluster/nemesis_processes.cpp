@@ -21,13 +21,13 @@ Task<> Nemesis::Crash(Machine& victim) {
   if (dice_.Chance(0.5)) {
     cluster_.Kill(victim, downtime);
   } else {
-    cluster_.PowerOff(victim, downtime);
+    cluster_.Reboot(victim, downtime);
   }
   co_await Sleep(downtime);
 }
 
 Task<> Nemesis::CrashAll(Machine& /*victim*/) {
-  for (Machine& machine : cluster_.machines) cluster_.PowerOff(machine, FaultLength());
+  for (Machine& machine : cluster_.machines) cluster_.Reboot(machine, FaultLength());
   co_return;
 }
 
