@@ -263,8 +263,8 @@ TEST(Sabotage, FixedTimeout) {
   active_sabotage = "fixed-timeout";
   const absl::Cleanup repair = [] { active_sabotage.clear(); };
   EXPECT_GT(VerdictsOnStarvedNodes(), 0);
+  // Relays alone are enough to spare etcd.
   EXPECT_NE(CommitterIsLateOnce(kNodes, 4ms), "");
-  active_sabotage.clear();
   EXPECT_EQ(CommitterIsLateOnce(NodeLimits().direct_followers, 4ms), "");
 }
 

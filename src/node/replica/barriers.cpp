@@ -91,11 +91,17 @@ Task<Status> Barriers::ShutOutOldBatch(MonotonicTime began) {
 Task<Status> Barriers::PassOne(pb::FollowRequest::Wait wait) {
   const MonotonicTime began = Now();
   Status status(Code::kUnavailable, "");
-  if (!log_.IsCommitter() && began >= shun_peers_until_) {
+  // Nobody waits for a steady barrier. If the relays' followers took theirs to etcd as soon as it
+  // was slow, they would keep it slow.
+  const bool patient =
+      wait == pb::FollowRequest::WAIT_LAZY_BARRIER && follower_.place().relay != MemberId{};
+  if (!log_.IsCommitter() && (patient || began >= shun_peers_until_)) {
     status = co_await follower_.Follow(wait);
     if (!status.ok()) {
       shun_peers_until_ = Now() + options_.failure_timeout;
       ++counters_["relay_failures"];
+      if (patient && last_barrier_ && Now() - *last_barrier_ < follower_.Timeout())
+        co_return status;
     }
   }
   if (!status.ok()) {
