@@ -105,6 +105,7 @@ def scheduler(store: str, workers: bool) -> None:
             local_directory=str(Place.run / "dask"),
         )  # fmt: skip
         client.run(configure, store, Place.cold)
+        client.run(setattr, Place, "seed", Place.seed)
         client.run(patterns, *SAMPLES[1:])
     elif Place.cold and store != "upwell":  # Without read-ahead, only threads hide the latency.
         dask.config.set(num_workers=32)
