@@ -78,3 +78,20 @@ Two more tests stopped doing their job when caches began to wait for parity, and
 | --- | --- | --- |
 | `Sabotage.KeepCacheOfAnotherLife` | Its write came so soon after a start that no cache took it, since the old blocks still awaited parity. | It waits for that. Two wrong guesses at the cause stayed too, since they take luck out of it: the caches outlast the power cut, and both lives give the write the same version. |
 | `test_a_recovery_from_a_backup_gives_that_backup_whatever_was_tried_before` | A folder in the new point's place no longer fails the first try. | etcd refuses that try's log. The test then goes on with none, one and both copies of the new point. |
+
+## Tests that were eased when notaries replaced leases
+
+A model that had written none of these changes compared them with `5582a8c8`, and ran them.
+
+| Test | How it had been eased | Now |
+| --- | --- | --- |
+| `Sabotage.FixedTimeout` | It switched the bug off before it asked whether relays alone spare etcd. | As in 0.4.0. It failed, with writes of 0.7 to 1.2 s to its end, and the system was at fault. Once etcd was slow, the relays' followers took their steady barriers there, 240 a second, and so kept it slow. They now bear with their peers for a whole timeout. Writes then took 6 to 17 ms, in 8 seeds. |
+| `ClockStopsBeforeTheFirstAnswers` | It read 100 ms after waking, and had no planted bug. | It reads at once, and catches `ignore-marks`. The later read is a story of its own. |
+| `ReaderForks` | It had no planted bug. | The notaries would speak against inherited cells too, so it also asserts that a child has none, and catches `inherit-slices`. A new story shows that bug's harm: the child waits for its parent's fetch. |
+| `NewCellsMeetAPausedReader` | It had no planted bug. | No write can wait for a reader now. So it also asserts that this one waits for no notary, and catches `note-new-cells`. |
+| `LoopOfOverwrites` | It had no planted bug. | It catches two. Ten overwrites cost one recall, and by design cost ten notes. It demands exactly those. |
+| `Paces.AReadTakesAtMostFiveMessages` | It did not count datagrams. Its slack of 20 is 0.4.0's. | A question to the notaries counts as one of the five, and the two kinds are bounded apart, within the same sum. **A question is three datagrams**, and counted singly a read takes up to seven messages. |
+| `BulkLoad.SlowsToTheArchivesRateWithoutStopping` | It allowed 262 s for 180. That came with parity. | Without parity it has 0.4.0's limits. With parity its slack is halved, to 252 s at most. **It is still weaker.** Slices that fill their sets under a backlog were tried again, with freed room handed out over 1, 4 or 8 s. A write then waited 9 to 10 s, where the limit is 8. |
+| `test_a_series_at_a_point_moves_no_maps_and_is_read_ahead` | It checked the nodes' prefetching only with `read_ahead=0`. | Kept, since guesses and prefetches race for each load. `SeriesAtAPoint.*` has the old story and limit with the default settings, in the simulator, where the nodes prefetch 23 MiB. |
+| `test_c_and_fortran_see_an_overwrite_of_cells_that_they_hold` | Ten hits only made it likely that overwritten cells were held. | It overwrites all later steps, once the nodes have sent more ahead than the program has read. The eased form stays beside it. |
+| The simulator's check for two disks | It skipped arrays with the codec `"packed"`. | It unpacks what the disks have synced, and skips nothing. |

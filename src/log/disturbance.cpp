@@ -162,6 +162,7 @@ class Finder {
     const Result<Box> box = DecodeBox(part.box());
     if (array == nullptr || !box.ok() || box->rank() != (*array)->layout->rank) return;
     const Range& steps = (*box)[(*array)->layout->order_dim];
+    if (Sabotaged("note-new-cells")) Add(place, (*array)->id(), {steps.start, steps.stop});
     if (!Sabotaged("overwrite-without-note"))
       Add(place, (*array)->id(), {steps.start, std::min(steps.stop, SettledSteps(**array))});
   }

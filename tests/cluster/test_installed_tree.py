@@ -219,6 +219,20 @@ def test_c_and_fortran_read_ahead_unless_told_not_to(cluster, step_reader):
 
 def test_c_and_fortran_see_an_overwrite_of_cells_that_they_hold(cluster, step_reader):
     steps = cluster.connect()["steps"]
+    for _ in range(50):
+        before = cluster.status()["totals"]["read_ahead_bytes"]
+        with step_reader() as read:
+            assert [read(step) for step in range(10)] == [[step + 1] * 2 for step in range(10)]
+            # Only if more was sent ahead than it has read does it hold later steps.
+            if cluster.status()["totals"]["read_ahead_bytes"] - before > 10 * 2 * 4:
+                steps[10:] = -1
+                assert [read(step) for step in range(10, 20)] == [[-1, -1]] * 10
+                return
+    pytest.fail("the program never held cells that it had yet to read")
+
+
+def test_c_and_fortran_read_ahead_between_overwrites(cluster, step_reader):
+    steps = cluster.connect()["steps"]
     with step_reader() as read:
         for step in range(STEPS):
             overwritten = step % 5 == 4
@@ -227,7 +241,7 @@ def test_c_and_fortran_see_an_overwrite_of_cells_that_they_hold(cluster, step_re
             assert read(step) == [-1 if overwritten else step + 1] * 2
             if overwritten and cluster.status()["totals"]["reads_already_there"] > 10:
                 return
-    pytest.fail("the program never held the cells that were overwritten")
+    pytest.fail("too few reads were already there")
 
 
 def waves(steps):

@@ -23,15 +23,17 @@ class BulkLoad : public testing::TestWithParam<std::int64_t> {
  protected:
   static constexpr std::int64_t kRate = kMiB;
 
-  static NodeOptions Options(std::optional<int> shards) {
+  static NodeOptions Options(std::optional<int> shards, bool parity) {
     NodeOptions options = Scenario::Nodes(3);
     if (shards) options.shards = *shards;
+    options.limits.parity.enabled = parity;
     options.memory_bytes = 64 * kMiB;
     options.disk_bytes = 128 * kMiB;
     return options;
   }
 
-  explicit BulkLoad(std::optional<int> shards = {}) : scenario_(Options(shards)) {
+  explicit BulkLoad(std::optional<int> shards = {}, bool parity = true)
+      : scenario_(Options(shards, parity)) {
     const ArraySpec spec{.name = "bulk",
                          .shape = {100'000, step_bytes_},
                          .dtype = "uint8",
@@ -53,6 +55,18 @@ class BulkLoad : public testing::TestWithParam<std::int64_t> {
 
   std::int64_t ParityBytes() const { return scenario_.cluster.archive.parity_bytes_written; }
 
+  // Gives the seconds that it took, and the MiB of parity.
+  std::pair<double, double> Load160MiBBehindFullJournals() {
+    const std::int64_t steps = 160 * kMiB / step_bytes_;
+    for (std::int64_t step = 0; step < steps && !HasFailure(); ++step) EXPECT_LT(Write(step), 8s);
+    const Duration began = world_.now();
+    const std::int64_t parity_before = ParityBytes();
+    for (std::int64_t step = steps; step < 2 * steps && !HasFailure(); ++step)
+      EXPECT_LT(Write(step), 8s);
+    return {Seconds(world_.now() - began),
+            static_cast<double>(ParityBytes() - parity_before) / kMiB};
+  }
+
   Scenario scenario_;
   World& world_ = scenario_.world;
   Client& client_ = scenario_.testbed.client;
@@ -63,19 +77,25 @@ class BulkLoad : public testing::TestWithParam<std::int64_t> {
 
 // The disks hold over two minutes of the archive's work.
 TEST_P(BulkLoad, SlowsToTheArchivesRateWithoutStopping) {
-  const std::int64_t steps = 160 * kMiB / step_bytes_;
-  for (std::int64_t step = 0; step < steps && !HasFailure(); ++step) EXPECT_LT(Write(step), 8s);
-  const Duration began = world_.now();
-  const std::int64_t parity_before = ParityBytes();
-  for (std::int64_t step = steps; step < 2 * steps && !HasFailure(); ++step)
-    EXPECT_LT(Write(step), 8s);
-  const double parity_mib = static_cast<double>(ParityBytes() - parity_before) / kMiB;
-  EXPECT_NEAR(Seconds(world_.now() - began), 160 + parity_mib, 20);
+  const auto [seconds, parity_mib] = Load160MiBBehindFullJournals();
+  EXPECT_NEAR(seconds, 160 + parity_mib, 10);
   // Parity adds a seventh to a full set. But a slice has time for only two of the large chunks.
   EXPECT_LT(parity_mib / 160, step_bytes_ < kMiB ? 1.0 / 7 : 0.51);
 }
 
 INSTANTIATE_TEST_SUITE_P(SmallAndLargeWrites, BulkLoad, testing::Values(384 * kKiB, 3 * kMiB));
+
+class BulkLoadWithoutParity : public BulkLoad {
+ protected:
+  BulkLoadWithoutParity() : BulkLoad({}, /*parity=*/false) {}
+};
+
+TEST_P(BulkLoadWithoutParity, SlowsToTheArchivesRateWithoutStopping) {
+  EXPECT_NEAR(Load160MiBBehindFullJournals().first, 160, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(SmallAndLargeWrites, BulkLoadWithoutParity,
+                         testing::Values(384 * kKiB, 3 * kMiB));
 
 TEST_P(BulkLoad, OfManyWritersOutlastsTheirTimeouts) {
   std::int64_t step = 0;

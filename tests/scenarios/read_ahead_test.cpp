@@ -119,7 +119,7 @@ std::string ClockStopsForARemoval() {
   });
 }
 
-bool IsThereAfterAnEarlyPause(bool overwrite) {
+bool IsThereAfterAnEarlyPause(bool overwrite, Duration awake) {
   Stage stage;
   stage.world.datagrams().detain = [](const Process& /*from*/, const Process& to) {
     return to.host() == "reader" ? 20ms : 0ms;
@@ -129,13 +129,17 @@ bool IsThereAfterAnEarlyPause(bool overwrite) {
   if (overwrite) stage.Write(stage.chunk);
   stage.reader->process.Resume();
   stage.world.datagrams().detain = nullptr;
-  stage.world.RunFor(100ms);
+  if (awake > 0ms) stage.world.RunFor(awake);
   return stage.IsThere();
 }
 
 std::string ClockStopsBeforeTheFirstAnswers() {
-  if (!IsThereAfterAnEarlyPause(false)) return "nothing was held";
-  return IsThereAfterAnEarlyPause(true) ? "stale after the pause" : "";
+  return IsThereAfterAnEarlyPause(true, 0ms) ? "stale after the pause" : "";
+}
+
+std::string AnswersOutlastThePause() {
+  EXPECT_TRUE(IsThereAfterAnEarlyPause(false, 100ms));
+  return IsThereAfterAnEarlyPause(true, 100ms) ? "stale after the pause" : "";
 }
 
 std::string AnotherStreamFetchesLater() {
@@ -304,11 +308,33 @@ std::string UserIsRevoked() {
 }
 
 std::string ReaderForks() {
+  for (const bool overwrite : {true, false}) {
+    Stage stage;
+    stage.Fetch(stage.chunk);
+    ++stage.process->forks;
+    if (overwrite) {
+      EXPECT_LT(stage.Write(stage.chunk), 100ms);
+    }
+    if (stage.IsThere())
+      return overwrite ? "stale in the child" : "the child has its parent's cells";
+  }
+  return "";
+}
+
+// The parent's fetch never ends in the child.
+std::string ReaderForksDuringAFetch() {
   Stage stage;
+  stage.scenario.Hold([](const Message& m) { return m.Calls<ReadMethod>(); });
   stage.Fetch(stage.chunk);
+  stage.reader->process.Pause();
+  stage.scenario.Release();
+  stage.reader = &stage.scenario.AddUser("child");
+  stage.process->client = stage.reader->client;
   ++stage.process->forks;
-  EXPECT_LT(stage.Write(stage.chunk), 100ms);
-  return stage.IsThere() ? "stale in the child" : "";
+  stage.Write(stage.chunk);
+  const Future<Status> read = stage.StartNext();
+  stage.world.RunFor(50ms);
+  return read.ready() && read.value().ok() ? stage.Finish() : "the child waits for its parent";
 }
 
 std::string NewCellsMeetAPausedReader() {
@@ -321,7 +347,9 @@ std::string NewCellsMeetAPausedReader() {
       stage.scenario.Await(stage.scenario.Read(*stage.reader, {{2, 3}, {0, 1}, {0, 2}})).ok());
   stage.Fetch({{2, 3}, {0, 2}, {0, 4}});
   stage.reader->process.Pause();
-  return stage.Write({{2, 3}, {1, 2}, {0, 4}}) > 100ms ? "the write waited" : "";
+  const std::int64_t before = stage.scenario.Total("notes");
+  if (stage.Write({{2, 3}, {1, 2}, {0, 4}}) > 100ms) return "the write waited";
+  return stage.scenario.Total("notes") > before ? "the write waited for the notaries" : "";
 }
 
 std::string LoopOfOverwrites() {
@@ -352,7 +380,8 @@ const std::vector<Story> kStories{
     {"ClockStopsAndOwnerDies", ClockStopsAndOwnerDies, {"ignore-marks"}},
     {"ClockStopsAndOwnerIsExpelled", ClockStopsAndOwnerIsExpelled, {"ignore-marks"}},
     {"ClockStopsForARemoval", ClockStopsForARemoval, {"ignore-marks"}},
-    {"ClockStopsBeforeTheFirstAnswers", ClockStopsBeforeTheFirstAnswers, {}},
+    {"ClockStopsBeforeTheFirstAnswers", ClockStopsBeforeTheFirstAnswers, {"ignore-marks"}},
+    {"AnswersOutlastThePause", AnswersOutlastThePause, {"ignore-marks"}},
     {"AnotherStreamFetchesLater", AnotherStreamFetchesLater, {"overwrite-without-note"}},
     {"OwnerMissesTheNote", OwnerMissesTheNote, {"ignore-marks"}},
     {"CellsArriveLate", CellsArriveLate, {"overwrite-without-note"}},
@@ -367,9 +396,10 @@ const std::vector<Story> kStories{
     {"ArrayIsWidenedBeforeTheFetch", ArrayIsWidenedBeforeTheFetch, {"held-cells-cover-shape"}},
     {"ArrayGrows", ArrayGrows, {"held-cells-cover-shape"}},
     {"UserIsRevoked", UserIsRevoked, {"revoke-without-note"}},
-    {"ReaderForks", ReaderForks, {}},
-    {"NewCellsMeetAPausedReader", NewCellsMeetAPausedReader, {}},
-    {"LoopOfOverwrites", LoopOfOverwrites, {}}};
+    {"ReaderForks", ReaderForks, {"inherit-slices"}},
+    {"ReaderForksDuringAFetch", ReaderForksDuringAFetch, {"inherit-slices"}},
+    {"NewCellsMeetAPausedReader", NewCellsMeetAPausedReader, {"note-new-cells"}},
+    {"LoopOfOverwrites", LoopOfOverwrites, {"overwrite-without-note", "ignore-marks"}}};
 
 class Stories : public testing::TestWithParam<Story> {};
 

@@ -23,7 +23,8 @@ Box Steps(std::int64_t start, std::int64_t stop) { return {{start, stop}, {0, kS
 // An archived array that nobody has published, and whose western half is land.
 class Sweep : public testing::Test {
  protected:
-  explicit Sweep(std::int64_t chunk_steps = 1) {
+  explicit Sweep(std::int64_t chunk_steps = 1, const NodeOptions& options = Scenario::Nodes(4))
+      : scenario_(options) {
     const ArraySpec spec{.name = "sea",
                          .shape = {kSteps + 20, kSide, kSide},
                          .dtype = "float32",
@@ -53,10 +54,10 @@ class Sweep : public testing::Test {
     std::shared_ptr<Reader> reader;
     std::unique_ptr<ReadAhead> ahead;
   };
-  Job Open(ReadAhead::Kind kind = ReadAhead::Kind::kGuessed) {
+  Job Open(ReadAhead::Kind kind = ReadAhead::Kind::kGuessed, const std::string& name = "sea") {
     Job job;
     Do([&]() -> Task<Status> {
-      job.reader = *co_await OpenArray(*user_.client, "sea");
+      job.reader = *co_await OpenArray(*user_.client, name);
       co_return Status();
     });
     job.ahead =
@@ -87,7 +88,7 @@ class Sweep : public testing::Test {
     return job.reader->stats();
   }
 
-  Scenario scenario_{Scenario::Nodes(4)};
+  Scenario scenario_;
   World& world_ = scenario_.world;
   User& user_ = scenario_.AddUser("reader");
   std::shared_ptr<ProcessCommons> process_ = std::make_shared<ProcessCommons>();
@@ -122,6 +123,39 @@ TEST_F(Sweep, WhatWasAnnouncedAndNotPassedIsToldToNewOwners) {
     loads.reset();
     co_return Status();
   });
+}
+
+class SeriesAtAPoint : public Sweep {
+ protected:
+  SeriesAtAPoint()
+      : Sweep(1, {.memory_bytes = 256 * kMiB, .disk_bytes = kGiB, .founders = 3, .shards = 12}) {}
+};
+
+// A chunk that a guess has begun to load does not count as prefetched.
+TEST_F(SeriesAtAPoint, IsPrefetchedByTheNodesThoughTheClientGuessesToo) {
+  Client& client = scenario_.testbed.client;
+  const ArraySpec spec{.name = "maps",
+                       .shape = {48, 512, 512},
+                       .dtype = "uint32",
+                       .chunks = {1, 512, 512},
+                       .dims = {"time", "lat", "lon"}};
+  ASSERT_TRUE(world_.Run(Commit(client, {.edits = {edit::CreateArray{spec}}})).ok());
+  Job job = Open(ReadAhead::Kind::kGuessed, "maps");
+  std::vector<std::uint32_t> cells(kMiB / 4);
+  for (std::uint32_t& cell : cells) cell = world_.dice().Between(0, UINT32_MAX);
+  scenario_.cluster.on_durable = {};
+  for (std::int64_t step = 0; step < 48; ++step) {
+    const BoxWrite write{Raw(job.reader->array_id()),
+                         {{step, step + 1}, {0, 512}, {0, 512}},
+                         std::as_bytes(std::span(cells))};
+    ASSERT_TRUE(world_.Run(Commit(client, {.writes = {write}})).ok());
+  }
+  world_.Run(scenario_.testbed.Flush());
+  ASSERT_TRUE(world_.Run(Evict(client, true)).ok());
+  scenario_.cluster.archive.conditions.latency = {5ms, 5ms};
+  for (std::int64_t step = 0; step < 48; ++step) Read(job, {{{step, step + 1}, {7, 8}, {9, 10}}});
+  EXPECT_GE(scenario_.Total("prefetch_bytes"), 12 * kMiB);
+  EXPECT_GE(job.reader->stats().ahead_bytes, 12 * 4);
 }
 
 // A job sweeps through the middle steps, and every call to the log takes 100 ms.
@@ -194,9 +228,18 @@ TEST_P(Paces, AReadTakesAtMostFiveMessages) {
   pace_ = Dice(std::get<1>(GetParam()));
   const std::int64_t steps = think > 10s ? kSteps / 4 : kSteps;
   const std::int64_t before = scenario_.Total("requests");
+  std::int64_t datagrams = 0;
+  world_.datagrams().detain = [&](const Process& /*from*/, const Process& /*to*/) {
+    ++datagrams;
+    return 0ms;
+  };
   const ReaderStats stats = ReadAll(think, jitter, steps);
-  const std::int64_t messages = scenario_.Total("requests") - before;
-  EXPECT_LE(messages, 5 * steps + 20);
+  world_.datagrams().detain = nullptr;
+  const std::int64_t requests = scenario_.Total("requests") - before;
+  // A question, be it the reader's or a node's, goes to each notary and back.
+  const std::int64_t questions = datagrams / (2 * std::ssize(scenario_.Notaries()));
+  EXPECT_LE(requests, 4 * steps + 5);  // Five open the array and ask for the counters.
+  EXPECT_LE(questions, steps + 15);
   EXPECT_GE(stats.already_there * kSteps / steps, least_already_there);
 }
 

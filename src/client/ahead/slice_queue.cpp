@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "base/sabotage.h"
 
 #include "base/check.h"
 #include "grid/copy.h"
@@ -27,7 +28,7 @@ Slice::Slice(Boxes of, const Layout& layout)
     : boxes(std::move(of)), bytes(BytesOf(layout, boxes)), steps(StepsOf(boxes, layout)) {}
 
 void SliceQueue::Enter(std::uint64_t this_process) {
-  if (std::exchange(process, this_process) == this_process) return;
+  if (std::exchange(process, this_process) == this_process || Sabotaged("inherit-slices")) return;
   // No slice is destroyed here: the parent's tasks, which never run again, still hold them.
   DropAll();
   spent.clear();

@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "grid/compression.h"
+#include "grid/packed_cells.h"
 
 namespace upwell::sim {
 namespace {
@@ -66,6 +67,19 @@ void DurableCopies::Scan(std::size_t disk, std::span<const std::byte> synced) {
     const std::size_t stored = Load(&text[at + 8]) >> 32;
     if (stored < size && stored <= text.size() - at && size <= 16 * kMiB)
       Scan(disk, Decompress(Bytes::Copy(synced.subspan(at, stored)), size).span());
+  }
+  // The packed form starts with this byte and a cell's size, and has the number of cells at byte 8.
+  for (std::size_t at = text.find("\xF1\x08"); at != text.npos && at + 16 <= text.size();
+       at = text.find("\xF1\x08", at + 1)) {
+    const std::size_t stored = PackedCells::StatedBytes(synced.subspan(at));
+    const std::size_t count = Load(&text[at + 8]);
+    if (stored == 0 || stored > text.size() - at || count > 2 * kMiB) continue;
+    std::vector<std::byte> plain(count * kValueBytes);
+    const auto cells =
+        PackedCells::Parse(Bytes::Copy(synced.subspan(at, stored)), std::ssize(plain));
+    if (!cells) continue;
+    cells->Unpack(plain.data());
+    Scan(disk, plain);
   }
   const char first_byte = static_cast<char>(kMark & 0xFF);
   for (std::size_t at = text.find(first_byte); at != text.npos && at + kValueBytes <= text.size();

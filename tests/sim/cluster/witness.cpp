@@ -293,8 +293,6 @@ void Witness::JudgeWrite(OperationId id, const std::vector<Target>& targets, con
   switch (status.code()) {
     case Code::kOk:
       allowed = std::ranges::all_of(targets, allows);
-      // Their values cannot be found in a disk's bytes.
-      if (targets.size() == 1 && targets.front().array->spec.codec == "packed") break;
       for (const Cell cell : write.written) {
         if (const int count = copies.Count({cell, id}); staged && count < 2) {
           Report("not durable", fmt::format("#{} ({}) was acknowledged with cell {} on {} disks",
