@@ -17,7 +17,7 @@ from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, spool
 from upwell._catalog import HOLDS_KEY, Contents, join, parent_of
 from upwell._commit import Draft, check_write_size, commit
-from upwell._files import narrowing, netcdf_source, overwrites, series
+from upwell._files import narrowing, netcdf_source, overwrites, ranks, series
 from upwell._files.labels import grid_variables
 from upwell._files.packing import FACTORS
 from upwell._files.recoding import Share, coding, counted_with, encoded_as
@@ -165,6 +165,7 @@ class Append:
         """Adds all steps in one commit, or none."""
         for _ in range(MAX_ATTEMPTS):
             self._around = Surroundings(self.session, Contents.fetch(self.session, self.name))
+            ranks.check_one_rank(files, _attributes.decode(self._around.contents.attributes))
             self._infos = infos_by_path(self._around.contents)
             self._stored = _as_source(self.session, self.name, self._infos)
             self._recoded: dict[str, Share] = {}

@@ -214,8 +214,9 @@ def attach_files(
                 in_place.check_ended(session, scanned)
             source = scanned[0]
             if len(scanned) > 1:
-                from upwell._files import series  # One Zarr store needs none of its libraries.
+                from upwell._files import ranks, series  # One store needs none of their libraries.
 
+                ranks.check_one_rank(scanned, {})
                 source = series.combine(pool, scanned, dim, sort=not keep_order)
             with staging.attempt(resumable=False):
                 _create(session, staging, pool, source, dim, append)

@@ -18,7 +18,7 @@ from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, all_fill, boxes, grown, in_order, shape_of_box
 from upwell._cluster import Cluster
 from upwell._commit import Draft, commit
-from upwell._files import appending, netcdf_source, series, zarr_source
+from upwell._files import appending, netcdf_source, ranks, series, zarr_source
 from upwell._files.finding import StrPath, expand, is_store
 from upwell._files.progress import progress_bar
 from upwell._files.source import Cells, Source
@@ -120,7 +120,7 @@ def import_files(
     if not (append and name in cluster):
         staging = Staging(session, name, replace=replace, remedy="pass --replace or --append")
     with processes(workers) as pool:
-        scanned = list(pool.map(_scan, files, itertools.repeat(skip)))
+        scanned = ranks.assembled(pool, list(pool.map(_scan, files, itertools.repeat(skip))))
         if staging is None:
             with progress_bar(name, None, progress) as bar:
                 steps = appending.Append(session, name, pool, 2 * workers, check_files, bar.update)

@@ -1,0 +1,199 @@
+"""Puts together the files that NEMO writes for single ranks, by their `DOMAIN_*` attributes."""
+
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Executor
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell import _native
+from upwell._blocks import Box, shape_of_box
+from upwell._files import series
+from upwell._files.source import Cells, Part, Source
+from upwell._fills import MARKER_KEYS, fill_of
+from upwell._schema import GroupSchema, Variable
+from upwell._spec import equal_cells, make_spec
+
+_FIRST = "DOMAIN_position_first"
+_PLACING = ("dimensions_ids", "size_global", "size_local", "position_first")
+_OF_ONE_RANK = ("ibegin", "jbegin", "ni", "nj")  # XIOS adds these.
+_CODING = (*sorted(MARKER_KEYS), "scale_factor", "add_offset", "_Unsigned", "units", "calendar")
+
+
+def _place(attrs: Mapping[str, Any]) -> tuple[Any, ...]:
+    """Where a rank's cells begin. Empty for a whole grid."""
+    is_whole = np.array_equal(*(attrs.get(f"DOMAIN_size_{of}", 0) for of in ("local", "global")))
+    return () if is_whole else tuple(np.ravel(attrs.get(_FIRST, [])).tolist())
+
+
+def _attrs(file: Source) -> Mapping[str, Any]:
+    return root.attrs if (root := file.schema.groups.get("")) else {}
+
+
+def check_one_rank(files: Sequence[Source], stored: Mapping[str, Any]) -> None:
+    """For files that are joined as they are, to a dataset that has the attributes `stored`."""
+    places = {_place(stored): "the dataset"} | {_place(_attrs(f)): f.file for f in files}
+    if len(names := [name for place, name in places.items() if place]) > 1:
+        raise ValueError(
+            f"{names[0]} and {names[1]} are tiles of different ranks; import the files of all "
+            "ranks together"
+        )
+
+
+@dataclass(frozen=True)
+class _Tile:
+    """Each mapping is by dimension, in the indices of the whole grid."""
+
+    source: Source
+    sizes: dict[str, int]
+    held: dict[str, range]
+    inside: dict[str, range]  # Without the halo.
+
+    @classmethod
+    def of(cls, file: Source) -> "_Tile":
+        attrs, tile = _attrs(file), cls(file, {}, {}, {})
+        dims = dict(enumerate(file.schema.groups[""].notes.get("dimensions", []), 1))
+        try:
+            placing = [np.ravel(attrs[f"DOMAIN_{key}"]) for key in _PLACING]
+            halos = [attrs.get(f"DOMAIN_halo_size_{end}", 0) for end in ("start", "end")]
+            rows = np.stack(np.broadcast_arrays(*placing, *halos), 1).astype(int).tolist()
+            for number, size, own, first, before, after in rows:
+                (dim, length, _), start, stop = dims[number], first - 1, first - 1 + own
+                inside = range(start + before, stop - after)
+                if length != own or not 0 <= start <= inside.start < inside.stop <= stop <= size:
+                    raise ValueError(f"they do not fit its dimension {dim!r}")
+                tile.sizes[dim], tile.held[dim], tile.inside[dim] = size, range(start, stop), inside
+        except (KeyError, TypeError, ValueError) as error:
+            raise ValueError(
+                f"the DOMAIN attributes of {file.file} do not say where it lies: {error}"
+            ) from None
+        return tile
+
+
+@dataclass(frozen=True)
+class _Mosaic:
+    """Reads one variable of the whole grid. Each part has its origin, and the box that it gives."""
+
+    parts: list[tuple[Part, tuple[int, ...], tuple[range, ...]]]
+    fill: NDArray[Any]
+
+    def __call__(self, box: Box) -> NDArray[Any]:
+        cells = np.full(shape_of_box(box), self.fill)
+        is_laid = np.zeros(cells.shape, bool)
+        for part, origin, inside in self.parts:
+            pairs = zip(box, inside, strict=True)
+            if not all(
+                shared := [range(max(a.start, b.start), min(a.stop, b.stop)) for a, b in pairs]
+            ):
+                continue
+            own = part.read(_from(origin, shared))
+            here = _from([span.start for span in box], shared)
+            # A variable with just one of the grid's dimensions is in a whole row of tiles.
+            if (twice := is_laid[here]).any() and not equal_cells(cells[here], own)[twice].all():
+                raise ValueError(f"{part.file} and another rank have different values in one place")
+            cells[here], is_laid[here] = own, True
+        return cells
+
+
+def _from(origin: Sequence[int], spans: Sequence[range]) -> Box:
+    return tuple(slice(s.start - at, s.stop - at) for at, s in zip(origin, spans, strict=True))
+
+
+def _misfit(first: Source, other: Source, why: str) -> ValueError:
+    return ValueError(f"{first.file} and {other.file} are no tiles of one grid: {why}")
+
+
+def _check_layout(tiles: Sequence[_Tile]) -> None:
+    first = tiles[0].source
+    count = _attrs(first).get("DOMAIN_number_total", len(tiles))
+    owners = np.full([*tiles[0].sizes.values()], -1, np.int32)
+    for number, tile in enumerate(tiles):
+        if tile.sizes != tiles[0].sizes:
+            raise _misfit(first, tile.source, f"one has {tiles[0].sizes}, and one {tile.sizes}")
+        if _attrs(tile.source).get("DOMAIN_number_total", len(tiles)) != count:
+            raise _misfit(first, tile.source, "their runs have different numbers of ranks")
+        own = owners[_from([0] * owners.ndim, [tile.inside[dim] for dim in tiles[0].sizes])]
+        if (other := own.max()) >= 0:
+            raise _misfit(tiles[other].source, tile.source, "they overlap")
+        own[...] = number
+    if count != len(tiles):  # NEMO gives no rank to a tile that is all land.
+        raise ValueError(
+            f"{first.file} is of one of {count} ranks, but {len(tiles)} files have its variables "
+            "and times; name the files of all ranks"
+        )
+
+
+def _take_rim(tiles: Sequence[_Tile]) -> None:
+    """A halo that runs round the whole grid is part of it, and no other rank has its cells."""
+    for dim in tiles[0].sizes:
+        low, high = min(t.inside[dim].start for t in tiles), max(t.inside[dim].stop for t in tiles)
+        for tile in tiles:
+            inside, held = tile.inside[dim], tile.held[dim]
+            start = held.start if inside.start == low else inside.start
+            tile.inside[dim] = range(start, held.stop if inside.stop == high else inside.stop)
+
+
+def _outline(variable: Variable, tile: _Tile) -> str:
+    """All that the tiles of one variable have in common."""
+    shape = [tile.sizes.get(str(d), n) for d, n in zip(variable.dims, variable.shape, strict=True)]
+    return repr((variable.dims, shape, variable.dtype, [*map(variable.attrs.get, _CODING)]))
+
+
+def _whole_variable(tiles: Sequence[_Tile], path: str) -> tuple[Variable, Cells]:
+    first = tiles[0].source
+    variable, parts = first.schema.variables[path], []
+    lengths = [(str(dim), n) for dim, n in zip(variable.dims, variable.shape, strict=True)]
+    for tile in tiles:
+        if _outline(tile.source.schema.variables[path], tile) != _outline(variable, tiles[0]):
+            raise _misfit(first, tile.source, f"{path!r} has another shape, type or coding")
+        origin = tuple(tile.held.get(dim, range(n)).start for dim, n in lengths)
+        inside = tuple(tile.inside.get(dim, range(n)) for dim, n in lengths)
+        parts.append((tile.source.cells[path].parts[0], origin, inside))
+    spec = make_spec("array", 1, variable.dtype, attrs=variable.attrs, notes=variable.notes)
+    fill = np.array(fill_of(_native.complete_spec(spec)), spec.dtype)
+    shape = tuple(tiles[0].sizes.get(dim, n) for dim, n in lengths)
+    part = parts[0][0].but(reader=_Mosaic(parts, fill))
+    return replace(variable, shape=shape, source_chunks=None), Cells([part])
+
+
+def _whole(pool: Executor, files: Sequence[Source]) -> Source:
+    _check_layout(tiles := [*map(_Tile.of, files)])
+    _take_rim(tiles)
+    first, sizes = files[0], tiles[0].sizes
+    root = first.schema.groups[""]
+    attrs = {k: v for k, v in root.attrs.items() if k[:7] != "DOMAIN_" and k not in _OF_ONE_RANK}
+    dims = [(dim, sizes.get(dim, n), grows) for dim, n, grows in root.notes["dimensions"]]
+    groups = first.schema.groups | {"": GroupSchema(attrs, root.notes | {"dimensions": dims})}
+    whole = Source(first.file, replace(first.schema, groups=groups, variables={}))
+    for path, variable in first.schema.variables.items():
+        if sizes.keys() & set(variable.dims):
+            whole.schema.variables[path], whole.cells[path] = _whole_variable(tiles, path)
+        elif other := series.first_to_differ(pool, files, path):
+            raise _misfit(first, other, f"{path!r} differs; if it may, use --skip {path}")
+        else:
+            whole.schema.variables[path], whole.cells[path] = variable, first.cells[path]
+    return whole
+
+
+def _moment(file: Source) -> str:
+    """Stands for all its values that do not lie on the grid, such as its times."""
+    grid = _Tile.of(file).sizes.keys()
+    others = sorted(p for p, v in file.schema.variables.items() if grid.isdisjoint(v.dims))
+    return "".join(file.cells[path].digest(file.schema.variables[path].shape) for path in others)
+
+
+def assembled(pool: Executor, files: Sequence[Source]) -> list[Source]:
+    """The files, with each set of tiles as one. Those of only one rank stay as they are."""
+    if len({_place(_attrs(file)) for file in files} - {()}) < 2:
+        return list(files)
+    result = [file for file in files if not _place(_attrs(file))]
+    for family in series.families([file for file in files if _place(_attrs(file))]):
+        is_one_set = len({_place(_attrs(file)) for file in family}) == len(family)
+        sets: dict[str, list[Source]] = {}
+        moments = [""] * len(family) if is_one_set else pool.map(_moment, family)
+        for file, moment in zip(family, moments, strict=True):
+            sets.setdefault(moment, []).append(file)
+        result += (_whole(pool, tiles) for tiles in sets.values())
+    return result
