@@ -56,7 +56,7 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
     case pb::Edit::kDeclare:
       return rights.CheckWrite(edit.declare().name());
     case pb::Edit::kHistory:
-      if (edit.history().has_expire() || edit.history().has_forget_through()) break;
+      if (edit.history().kind_case() >= pb::HistoryEdit::kExpire) break;
       return rights.CheckWrite(edit.history().name());
     case pb::Edit::kResize:
       return CheckWrite(rights, catalog, edit.resize().array());

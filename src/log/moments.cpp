@@ -45,8 +45,9 @@ std::vector<MomentPtr> MomentsOfSubject(const Catalog& catalog, const std::strin
   return moments;
 }
 
-MomentPtr NewestMomentOf(const Catalog& catalog, const std::string& subject) {
-  const auto* last = catalog.snapshots.Before(MomentsPrefixOf(subject) + "~");
+MomentPtr MomentBefore(const Catalog& catalog, const std::string& subject, Version version) {
+  const auto* last =
+      catalog.snapshots.Before(NameOfMoment({.version = version, .subject = subject}));
   return last != nullptr && IsMomentOf(*last->second, subject) ? last->second : nullptr;
 }
 
@@ -125,6 +126,12 @@ void ForgetOldestMoment(Catalog& catalog, HistorySettings& settings) {
   EndMoment(catalog, oldest);
 }
 
+bool IsSaidBy(const pb::Deed& deed, const pb::Deed& old) {
+  return old.kind() == deed.kind() && old.user() == deed.user() && old.start() <= deed.start() &&
+         deed.stop() <= old.stop() &&
+         (old.inside() ? IsWithin(deed.name(), old.name()) : deed.name() == old.name());
+}
+
 // Gives one change its moment in one subject.
 class MomentTaker {
  public:
@@ -137,7 +144,7 @@ class MomentTaker {
         deeds_(std::move(deeds)) {}
 
   void Run(std::uint64_t key) {
-    const MomentPtr last = NewestMomentOf(catalog_, subject_);
+    const MomentPtr last = MomentBefore(catalog_, subject_, kLatest);
     const bool in_burst = last && GoesOnFrom(*last->moment);
     if (!in_burst || !MayShare(*last)) {
       Take(key, in_burst ? std::min(last->moment->place_in_burst() + 1, kOwnMomentsPerBurst) : 0);
@@ -163,13 +170,7 @@ class MomentTaker {
            EachDeedHasOneIn(last, [](const pb::Deed&, const pb::Deed&) { return true; });
   }
 
-  bool SaysAll(const pb::Moment& moment) const {
-    return EachDeedHasOneIn(moment, [](const pb::Deed& deed, const pb::Deed& old) {
-      return old.user() == deed.user() && old.start() <= deed.start() &&
-             deed.stop() <= old.stop() &&
-             (old.inside() ? IsWithin(deed.name(), old.name()) : deed.name() == old.name());
-    });
-  }
+  bool SaysAll(const pb::Moment& moment) const { return EachDeedHasOneIn(moment, IsSaidBy); }
 
   bool MayShare(const SnapshotEntry& last) const {
     // What was first written after that moment would otherwise be in none.
@@ -390,6 +391,15 @@ Status EditHistory(const LogState& state, const pb::HistoryEdit& edit, Catalog& 
         ForgetOldestMoment(catalog, settings);
       }
       return {};
+    case pb::HistoryEdit::kThinAfter:
+      for (const auto& [key, moment] : state.catalog->moments()) {
+        if (key.first <= Version{edit.thin_after()} || !RepeatsMomentBefore(catalog, *moment))
+          continue;
+        ShareMoment(catalog, settings, *MomentBefore(catalog, moment->subject, moment->version), {},
+                    moment->moment->last_us());
+        EndMoment(catalog, moment);
+      }
+      return {};
     case pb::HistoryEdit::kRevert:
     case pb::HistoryEdit::KIND_NOT_SET:
       break;
@@ -412,6 +422,15 @@ void ForgetNeedlessSettings(LogState& state) {
 
 bool HasExpired(const SnapshotEntry& moment, std::int64_t now_us) {
   return now_us - moment.moment->last_us() >= moment.moment->keep_us();
+}
+
+bool RepeatsMomentBefore(const Catalog& catalog, const SnapshotEntry& moment) {
+  const MomentPtr before = MomentBefore(catalog, moment.subject, moment.version);
+  return before && std::ranges::all_of(moment.moment->deeds(), [&](const pb::Deed& deed) {
+           return deed.kind() == pb::Deed::OVERWROTE && before->Sees(deed.name()) &&
+                  std::ranges::any_of(before->moment->deeds(),
+                                      std::bind_front(IsSaidBy, std::cref(deed)));
+         });
 }
 
 std::vector<MomentPtr> MomentsOf(const Catalog& catalog, const std::string& name) {

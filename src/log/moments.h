@@ -32,6 +32,8 @@ Status EditHistory(const LogState& state, const pb::HistoryEdit& edit, Catalog& 
 void ForgetNeedlessSettings(LogState& state);
 
 bool HasExpired(const SnapshotEntry& moment, std::int64_t now_us);
+// Whether it only stands for more of the overwrites that the moment before it stands for.
+bool RepeatsMomentBefore(const Catalog& catalog, const SnapshotEntry& moment);
 
 // Those that keep the name and have a deed that concerns it, oldest first. "" gives all.
 std::vector<MomentPtr> MomentsOf(const Catalog& catalog, const std::string& name);

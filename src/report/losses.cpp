@@ -78,6 +78,9 @@ std::string FormatLosses(std::span<const Loss> losses) {
     if (members.size() > kMaxChunksShown)
       text += fmt::format("  and {} more, which --json lists\n", members.size() - kMaxChunksShown);
   }
+  if (std::ranges::any_of(losses, &Loss::array_id))
+    text +=
+        "History keeps lost cells that were written again or removed, until `upwell purge NAME`.\n";
   return text;
 }
 

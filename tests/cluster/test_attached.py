@@ -93,6 +93,7 @@ def db(shared):
     yield db
     for name in db:
         db.delete(name)
+    shared.run("purge", "--all")
 
 
 @pytest.fixture

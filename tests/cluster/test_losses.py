@@ -73,6 +73,7 @@ def test_dead_holders_are_drained_only_once_their_writes_are_given_up(make_clust
             with pytest.raises(upwell.DataLoss):
                 array[0, row]
             array[0, row] = 2
+    cluster.run("purge", array.name)
     cluster.run("flush")
     assert (array[0] == 2).all()
     cluster.run("status", "--wait=20s")

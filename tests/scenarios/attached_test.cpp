@@ -222,6 +222,7 @@ TEST_F(Attached, ALostManifestCostsNothingInASnapshotFromBeforeTheFirstFile) {
 }
 
 TEST_F(Attached, ASnapshotKeepsTheManifestsUntilItIsReleased) {
+  scenario.KeepNoHistory("a");
   const auto snapshot = world.Run(TakeSnapshot(client, reader->array_id(), {}, "kept"));
   ASSERT_TRUE(Change({.edits = {edit::Remove{"a"}}}).ok());
   ForgetAll();

@@ -129,6 +129,7 @@ TEST_F(Backups, OneThatRestartsKeepOvertakingDoesNotCallTheArchiveDamaged) {
 }
 
 TEST_F(Backups, ARepeatCopiesOnlyWhatIsNewOrDamagedAndDropsWhatIsOld) {
+  scenario.KeepNoHistory();
   const Backup first = *Run();
   EXPECT_EQ(first.copied_bytes, first.size_bytes);
   EXPECT_EQ(Run()->copied_bytes, 0);
@@ -147,6 +148,7 @@ TEST_F(Backups, ARepeatCopiesOnlyWhatIsNewOrDamagedAndDropsWhatIsOld) {
 }
 
 TEST_F(Backups, KeepTheLastMomentsWholeAndFreeTheRest) {
+  scenario.KeepNoHistory();
   std::vector<Version> made{Run()->version};  // It has no stamp, as those of 0.3.0.
   const std::size_t objects_of_one = destination.objects.size();
   for (int day = 1; day <= 5; ++day) {
@@ -245,6 +247,7 @@ TEST_F(Backups, OneWithoutItsLabelIsStillRefusedToAnotherCluster) {
 }
 
 TEST_F(Backups, DamageInTheArchiveFailsItAndLeavesTheLastOneWhole) {
+  scenario.KeepNoHistory();
   const Version first = Run()->version;
   Rewrite();
   world.RunFor(2s);

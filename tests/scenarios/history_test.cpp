@@ -104,6 +104,7 @@ TEST_F(ArrayWithHistory, GivesNoCellsThatWereFetchedAheadBeforeARevert) {
 TEST_F(ArrayWithHistory, LosesItsOldestMomentsWhenTheArchiveIsFull) {
   scenario_.cluster.archive.capacity_bytes = 24 * kBytes;
   for (char value = '0'; value < '0' + 40; ++value) {
+    world_.RunFor(2s);  // So that they are no burst.
     Fill(value);
     const Duration began = world_.now();
     world_.Run(scenario_.testbed.Flush());

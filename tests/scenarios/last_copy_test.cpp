@@ -74,6 +74,7 @@ class LastCopyInOnePass : public LastCopy {
 };
 
 TEST_F(LastCopyInOnePass, IsArchivedAgainWhileWriteBackNeverRests) {
+  scenario_.KeepNoHistory();
   FlipFirstImage();
   archive_.put_rate_bytes_per_s = 100;
   ASSERT_TRUE(Write(second_step_).ok());

@@ -53,6 +53,7 @@ class LostManifests : public testing::Test {
 
 TEST_F(LostManifests, EachChunkIsListedOnceWhetherOrNotAReadHasMetIt) {
   Attach(Scenario::Nodes(3));
+  scenario_->KeepNoHistory(array_->spec.name);
   for (const auto& [name, object] : sound_) objects()[name].assign(object.size(), 'x');
   EXPECT_EQ(CountLost(), kChunks);
   EXPECT_EQ(Read(scenario_->one_chunk).code(), Code::kDataLoss);

@@ -4,6 +4,7 @@
 
 #include "base/sabotage.h"
 #include "client/catalog/admin.h"
+#include "client/catalog/history.h"
 #include "grid/cuts.h"
 
 namespace upwell::sim {
@@ -67,6 +68,11 @@ Scenario::Scenario(const NodeOptions& options, std::uint64_t seed, const ArraySp
 
 Scenario::~Scenario() {
   for (const User& user : users_) user.process.Kill();
+}
+
+void Scenario::KeepNoHistory(const std::string& name) {
+  const Status status = world.Run(KeepHistory(testbed.client, name, 0s));
+  UPWELL_CHECK(status.ok(), "{}", status.message());
 }
 
 User& Scenario::AddUser(std::string host, ClientOptions options) {

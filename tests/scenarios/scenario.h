@@ -63,6 +63,8 @@ class Scenario {
   void AwaitRecord(const std::function<bool(const pb::Record&)>& matches);
   bool LogsWithin(Duration limit, const std::function<bool(const pb::Record&)>& matches);
   void AwaitWhole();
+  // For a test of what an overwrite or a delete frees.
+  void KeepNoHistory(const std::string& name = Tiles().name);
 
   // Those that serve the chunk at this tile, owner first, as the cluster says now.
   std::vector<Machine*> Keepers(std::int64_t row = 0, std::int64_t column = 0);

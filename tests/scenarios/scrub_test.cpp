@@ -104,6 +104,7 @@ TEST_P(ScrubReport, LastsAsLongAsTheDamage) {
   EXPECT_TRUE(ReportsDamage(scenario));
 
   if (GetParam() == Loss::kImagesRewritten) {
+    scenario.KeepNoHistory();
     User& user = scenario.AddUser("user");
     ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.array.Slab(0, 2))).ok());
     world.Run(scenario.testbed.Flush());

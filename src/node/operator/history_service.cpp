@@ -129,7 +129,7 @@ Answered<HistoryMethod> HistoryService::Serve(const pb::HistoryRequest& request,
 
 // Nobody knows how much room a moment holds, so the older half goes until there is enough. Room
 // comes free only with the next recovery point, which every node must give time for.
-Task<> HistoryService::Run() {
+Task<> HistoryService::Run(std::function<bool()> writers_wait) {
   std::int64_t gave_way_until_us = GaveWayUntilUs(log_.state());
   for (MonotonicTime next_turn = Now();;) {
     co_await Sleep(options_.upkeep_period);
@@ -142,6 +142,11 @@ Task<> HistoryService::Run() {
     const auto has_expired = [now_us = runtime_.UnixTime() / 1us](const auto& entry) {
       return HasExpired(*entry.second, now_us);
     };
+    // Each makes write-back upload the same chunks once more.
+    const Version checkpoint = log_.machine().checkpoint().version;
+    const auto is_a_burden = [&](const auto& entry) {
+      return entry.first.first > checkpoint && RepeatsMomentBefore(*catalog, *entry.second);
+    };
     pb::HistoryEdit edit;
     if (log_.IsCommitter() && std::ranges::any_of(moments, has_expired)) {
       edit.set_expire(true);
@@ -150,6 +155,8 @@ Task<> HistoryService::Run() {
       spdlog::warn("the archive is full, so the history up to {} goes",
                    InUtc(middle->second->time_us));
       edit.set_forget_through(Raw(middle->second->version));
+    } else if (writers_wait() && std::ranges::any_of(moments, is_a_burden)) {
+      edit.set_thin_after(Raw(checkpoint));
     } else {
       continue;
     }

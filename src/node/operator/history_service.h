@@ -27,7 +27,8 @@ class HistoryService {
         appender_(appender),
         lacks_room_(std::move(lacks_room)) {}
 
-  Task<> Run();
+  // `writers_wait` says whether this node's journal is waiting for the archive.
+  Task<> Run(std::function<bool()> writers_wait);
 
   Answered<HistoryMethod> Serve(const pb::HistoryRequest& request, const Call& call);
 

@@ -43,6 +43,8 @@ class Undoer {
         name_(std::move(name)) {}
 
   Task<Status> Run(int moves, const std::function<Task<>()>& flush) {
+    UPWELL_CO_LET(has_history, co_await HasLevel(client_, Level::kRelease05));
+    if (!has_history) co_return Status(Code::kNotFound, "");
     const PlainArray first;
     const ArraySpec spec{.name = name_,
                          .shape = first.shape,

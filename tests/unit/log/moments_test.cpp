@@ -87,6 +87,19 @@ TEST_F(Moments, OldOverwritesAreThinnedButNeverTheFirstNorADelete) {
   EXPECT_TRUE(kept.empty());
 }
 
+TEST_F(Moments, ThinningForWaitingWritersTakesOnlyLaterRepeats) {
+  Write({{0, 2}, {0, 3000}});
+  for (int i = 0; i < 5; ++i, log_.time += 2s) Write(first_step_);
+  Write({{1, 2}, {0, 3000}});
+  const std::vector<MomentPtr> before = All();
+  pb::Edit edit;
+  edit.mutable_history()->set_thin_after(Raw(before[1]->version));
+  ASSERT_TRUE(Edit(edit).ok());
+  ASSERT_EQ(All().size(), 3);
+  EXPECT_EQ(All()[1]->moment->last_us(), before[4]->time_us);
+  EXPECT_EQ(All()[2], before[5]);
+}
+
 TEST_F(Moments, EndAfterADayAndLeaveNothingBehind) {
   Write(first_step_);
   Write(first_step_);
