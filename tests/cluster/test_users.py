@@ -175,6 +175,7 @@ def test_dropping_old_steps_frees_their_space_and_renumbers_nothing(cluster):
     client.flush()
     array[:]
     array.drop(time=slice(0, 28))
+    client.purge("a")
     wait_until(lambda: client.flush() or size_of(cluster.dir / "archive") < 16 * MIB, timeout=120)
     wait_until(lambda: total(cluster, "memory_image_bytes_now") < 16 * MIB)
     assert (array[28:] == cells[28:]).all()

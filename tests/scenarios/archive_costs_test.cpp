@@ -139,6 +139,7 @@ TEST_P(BulkLoad, GoesOnAfterAnOutageInWhichItsLastStepsWereDropped) {
 }
 
 TEST_P(BulkLoad, UploadsWhatABacklogOverwritesOnlyOnce) {
+  scenario_.KeepNoHistory("bulk");
   scenario_.cluster.archive.conditions.away = true;
   const std::int64_t steps = 12 * kMiB / step_bytes_;
   for (std::int64_t step = 0; step < 3 * steps; ++step) Write(step % steps);

@@ -35,6 +35,7 @@ class LostCells : public testing::Test {
   LostCells() {
     scenario_.cluster.archive.spoils_parity = true;
     testbed_.witness.data_may_seem_lost = true;
+    scenario_.KeepNoHistory();
     Flush();
   }
 

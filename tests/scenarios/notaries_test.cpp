@@ -148,6 +148,7 @@ struct Court : Stage {
 class Notaries : public testing::Test, protected Court {};
 
 TEST_F(Notaries, WithDatagramsBlockedReadsTakeBarriersAndStatusSaysSo) {
+  scenario.KeepNoHistory();
   LongestRead(scenario.whole_step, 50ms);
   world.datagrams().loss_chance = 1;
   EXPECT_LT(LongestRead(scenario.whole_step, 100ms), 25ms);
