@@ -111,7 +111,7 @@ class Node {
     tasks_.Spawn(mender_.Run());
     tasks_.Spawn(doctor_.Run());
     tasks_.Spawn(layouts_.Run());
-    tasks_.Spawn(history_.Run());
+    tasks_.Spawn(history_.Run([this] { return !pieces_.Backpressure().ok(); }));
     tasks_.Spawn(disk_probe_.Run(options_.failure_timeout / 4));
     if (options_.process_memory.resident_bytes) tasks_.Spawn(tiers_.memory().WatchProcess());
     tasks_.Spawn(TidyCaches(log_, options_, tiers_));
