@@ -347,7 +347,7 @@ struct SharedSet : ArchivedOnce {
   }
   std::int64_t Room() { return *world.Run(archive.FreeBytes()); }
   void Delete() {
-    KeepNoHistory("doomed");
+    scenario.KeepNoHistory("doomed");
     ASSERT_TRUE(world.Run(Commit(client, {.edits = {edit::Remove{"doomed"}}})).ok());
     world.RunFor(1min);
   }
