@@ -72,6 +72,8 @@ std::optional<int> FillingFor(const HistoryState& history, const ArrayEntry& arr
     return one.start() <= steps.start && steps.stop <= one.stop();
   });
   if (filling == fillings.end()) return std::nullopt;
+  const Box whole = WholeSteps(array.geometry(), filling->start(), filling->stop());
+  if (HullOfBoth(whole, box).cell_count() != filling->all_cells()) return std::nullopt;  // Widened.
   const int width = 2 * box.rank();
   for (int first = 0; first + width <= filling->boxes_size(); first += width) {
     const std::int64_t* bounds = &filling->boxes()[first];
@@ -109,7 +111,7 @@ void GoOnFilling(HistoryState& history, const CommittedWrite::Part& part, int pl
   auto& fillings = *EditRegions(history, part.array->id()).mutable_fillings();
   Filling& filling = fillings[place];
   filling.set_cells(filling.cells() + part.box.cell_count());
-  if (filling.cells() >= WholeSteps(*part.array, filling.start(), filling.stop()).cell_count()) {
+  if (filling.cells() >= filling.all_cells()) {
     fillings.DeleteSubrange(place, 1);
   } else if (filling.boxes_size() < kMaxBoxesPerFilling * 2 * part.box.rank()) {
     AppendBounds(part.box, *filling.mutable_boxes());
@@ -128,14 +130,15 @@ void FillBlankSteps(HistoryState& history, const CommittedWrite::Part& part, Ver
       return GoOnFilling(history, part, static_cast<int>(own - fillings.begin()));
   }
   EndFillings(history, id, steps);
-  if (part.box.cell_count() == WholeSteps(*part.array, steps.start, steps.stop).cell_count())
-    return;
+  const std::int64_t all_cells = WholeSteps(*part.array, steps.start, steps.stop).cell_count();
+  if (part.box.cell_count() == all_cells) return;
   auto& fillings = *EditRegions(history, id).mutable_fillings();
   if (fillings.size() >= kMaxFillings) fillings.DeleteSubrange(0, 1);
   Filling& filling = *fillings.Add();
   filling.set_start(steps.start);
   filling.set_stop(steps.stop);
   filling.set_began(Raw(version));
+  filling.set_all_cells(all_cells);
   GoOnFilling(history, part, fillings.size() - 1);
 }
 
@@ -170,6 +173,14 @@ bool MaySnapshotSee(const Catalog& catalog, ArrayId id) {
   const auto* array = catalog.arrays.Get(id);
   return catalog.history().At(id, Version{}) != nullptr ||
          (array != nullptr && catalog.history().IsSeen((*array)->spec.name));
+}
+
+// A revert or a restart may have emptied them since.
+bool AreBlankInEverySnapshot(const Catalog& catalog, ArrayId id, const Range& steps) {
+  const auto& formers = catalog.history().by_id();
+  return std::all_of(
+      formers.lower_bound({id, Version{}}), formers.lower_bound({id, kLatest}),
+      [&steps](const auto& former) { return AreBlank(*former.second->array, steps); });
 }
 
 }  // namespace
@@ -211,12 +222,12 @@ void WriteTracker::Record(LogState& state, const CommittedWrite& write) const {
     if (!adds && filled_since_[i] > newest_moment) continue;
     if (!MaySnapshotSee(catalog, part.array->id())) continue;
     pb::WrittenRegions& regions = EditRegions(state.history, part.array->id());
-    if (const Range& steps = part.box[part.array->layout->order_dim]; adds) {
-      AddRegion(*regions.mutable_added(), kMaxAddedRegions,
-                WholeSteps(*part.array, steps.start, steps.stop), newest_moment, write.version);
+    const Range& steps = part.box[part.array->layout->order_dim];
+    const Box box = adds ? WholeSteps(*part.array, steps.start, steps.stop) : part.box;
+    if (adds && AreBlankInEverySnapshot(catalog, part.array->id(), steps)) {
+      AddRegion(*regions.mutable_added(), kMaxAddedRegions, box, newest_moment, write.version);
     } else {
-      AddRegion(*regions.mutable_changed(), kMaxChangedRegions, part.box, newest_moment,
-                write.version);
+      AddRegion(*regions.mutable_changed(), kMaxChangedRegions, box, newest_moment, write.version);
     }
   }
 }

@@ -115,6 +115,27 @@ def test_a_deleted_name_comes_back_from_before_an_overwrite_and_later_steps(stor
     assert name not in store
 
 
+def test_cells_written_into_steps_that_a_revert_had_emptied_are_taken_away_too(store, name):
+    array = store.create_array(name, (2, 3), "int32")
+    array[1] = 1
+    array[:, :2] = 2
+    store.revert(name, at=store.history(name)[0])
+    array[0] = 3
+    store.revert(name, at=store.history(name)[0])
+    assert array[...].tolist() == [[2, 2, 0], [2, 2, 1]]
+
+
+def test_cells_of_a_step_that_was_widened_while_it_was_written_are_taken_away(store, name):
+    array = store.create_array(name, (1, 2), "int32", dims=("time", "x"), chunks=(1, 1))
+    array.attrs["units"] = "K"
+    array[0, 0] = 1
+    array.resize(x=3)
+    array[0, 2] = 2
+    store.revert(name, at=store.history(name)[-1])
+    array.resize(x=3)
+    assert not array[...].any()
+
+
 def test_first_writes_and_a_moving_window_leave_no_moment(store, name):
     array = store.create_array(name, (0, 100), "int32", dims=("time", "x"), chunks=(1, 30))
     array.retain(2)

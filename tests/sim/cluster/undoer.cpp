@@ -1,5 +1,7 @@
 #include "sim/cluster/undoer.h"
 
+#include <fmt/ranges.h>
+
 #include <map>
 #include <set>
 
@@ -55,6 +57,7 @@ class Undoer {
     UPWELL_CO_TRY(co_await Become(first, Commit(client_, create)));
     UPWELL_CO_LET(reader, co_await OpenArray(client_, name_));
     reader_ = reader;
+    Trace("{} has chunks of {}", name_, spec.chunks);
     for (Scope watching; moves > 0; --moves) {
       if (watching.size() == 0) watching.Spawn(Watch());
       UPWELL_CO_TRY(co_await Move());
@@ -70,6 +73,10 @@ class Undoer {
     states_.push_back(std::move(next));
     UPWELL_CO_LET(version, co_await commit);
     versions_.push_back(version);
+    const PlainArray& now = states_.back();
+    Trace("{} at v{}: {}, {} wide, without {}", name_, Raw(version),
+          now.exists ? now.Cells({{0, now.shape[0]}, {0, now.shape[1]}}) : "gone", now.shape[1],
+          now.dropped);
     co_return Status();
   }
 
@@ -156,6 +163,7 @@ class Undoer {
   Task<Result<std::string>> ReadCells(Reader& reader, Box box) {
     std::string cells(box.cell_count(), '?');
     const auto out = std::as_writable_bytes(std::span(cells));
+    Trace("{}: reads {}", name_, Describe(box));
     UPWELL_CO_TRY(co_await Read(client_, reader, std::span(&box, 1), out));
     co_return cells;
   }
