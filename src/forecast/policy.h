@@ -62,6 +62,8 @@ class Policy {
   // A commit touched a chunk that this node owns.
   void OnWritten(const std::shared_ptr<const Layout>& layout, const ChunkKey& chunk,
                  MonotonicTime now);
+  // Whether the chunk's tile was last written at an earlier step.
+  bool IsAheadOfWriter(const ChunkKey& chunk) const;
   // The node whose shard this one is about to own has the chunk in use.
   void OnInherited(const ChunkKey& chunk, MonotonicTime now);
 

@@ -259,6 +259,7 @@ class Node {
   void OnWritten(const ChunkKey& chunk, const DirtyPiece& piece) {
     merger_.OnWritten(chunk, piece);
     tiers_.policy().OnWritten(piece.array().layout, chunk, Now());
+    guesses_.OnWritten(chunk);
   }
 
   NodeWorld world_;
@@ -362,7 +363,7 @@ class Node {
   ImageService image_service_{log_, tiers_, images_, prefetcher_};
   Spreader spreader_{log_, options_, caller_, tiers_.memory()};
   Copier copier_{log_, options_, counters_, caller_, tiers_, dirty_, images_, image_service_};
-  GuessService guesses_{log_, counters_, notary_, dirty_, image_service_};
+  GuessService guesses_{log_, counters_, notary_, dirty_, image_service_, tiers_};
   ReadService reads_{log_,       options_,        world_.runtime, counters_,      barriers_,
                      freshness_, tiers_.memory(), images_,        image_service_, spreader_,
                      copier_,    admission_,      guesses_};

@@ -2,21 +2,24 @@
 
 #include "base/sabotage.h"
 #include "base/status.h"
+#include "forecast/chunk_table.h"
 #include "log/breadth.h"
 
 namespace upwell {
 namespace {
 
-constexpr Duration kFollowerGap = 1ms;  // About what a guess at a helper takes of one core.
+constexpr Duration kFollowerGap = 1ms;   // About what a guess at a helper takes of one core.
+constexpr Duration kWriterRecheck = 2s;  // The shard may have moved, or the array may have gone.
 
 }  // namespace
 
 GuessService::GuessService(const LogView& log, Counters& counters, const Notary& notary,
-                           const DirtyChunks& dirty, ImageService& service)
+                           const DirtyChunks& dirty, ImageService& service, TierManager& tiers)
     : log_(log),
       notary_(notary),
       dirty_(dirty),
       service_(service),
+      tiers_(tiers),
       sent_bytes_(counters["read_ahead_bytes"]),
       unused_bytes_(counters["read_ahead_vain_bytes_now"]),
       already_there_(counters["reads_already_there"]),
@@ -44,6 +47,28 @@ void GuessService::Attest(const pb::ReadRequest& request, pb::ReadResponse& resp
   if (request.known_panel() != state.panel.id()) *response.mutable_card() = notary_.MakeCard();
 }
 
+void GuessService::Qualify(const ReadPlan& plan, pb::ReadResponse& response) const {
+  if (const Cut* cut = FindAwaited(plan)) {
+    response.set_settled_steps(
+        std::min(response.settled_steps(), cut->box[plan.layout->order_dim].start));
+  }
+}
+
+void GuessService::OnWritten(const ChunkKey& chunk) {
+  if (auto awaited = next_write_by_tile_.extract(TileOf(chunk))) awaited.mapped().Set(true);
+}
+
+const Cut* GuessService::FindAwaited(const ReadPlan& plan) const {
+  if (plan.moment.pinned) return nullptr;
+  const auto found = std::ranges::find_if(plan.selected.cuts, [&](const Cut& cut) {
+    if (!tiers_.policy().IsAheadOfWriter(cut.chunk)) return false;
+    const Image* image = tiers_.memory().FindPart(cut.chunk, nullptr);
+    return image != nullptr && image->version == Version{} &&
+           dirty_.Between(plan.layout->ShardOf(cut.chunk), cut.chunk, {}, kLatest).empty();
+  });
+  return found == plan.selected.cuts.end() ? nullptr : &*found;
+}
+
 // They count as in vain until the client says otherwise, which one that has ended never will.
 void GuessService::CountSent(std::int64_t bytes) {
   sent_bytes_ += bytes;
@@ -57,10 +82,22 @@ Answered<ReportUseMethod> GuessService::ReportUse(const pb::GuessUse& use) {
 
 Answered<AwaitWritesMethod> GuessService::AwaitWrites(const pb::ReadRequest& request,
                                                       const Call& call) {
+  std::optional<Future<bool>> written;
+  // An ensemble has thousands of batches a second, so a wait for one chunk wakes only for its tile.
+  const auto await_news = [&]() -> Task<bool> {
+    const auto awaited = std::exchange(written, std::nullopt);
+    if (!awaited) co_return co_await log_.NextBatch(call.deadline);
+    co_await awaited->Wait(std::min(call.deadline, Now() + kWriterRecheck));
+    co_return Now() < call.deadline;
+  };
   do {
     UPWELL_CO_LET(plan, PlanRead(log_.state(), request));
     for (const Cut& cut : plan.selected.cuts)
       UPWELL_CO_TRY(service_.CheckServing(*plan.layout, cut.chunk));
+    if (const Cut* cut = FindAwaited(plan)) {
+      written = next_write_by_tile_[TileOf(cut->chunk)];
+      continue;
+    }
     const bool settled =
         plan.moment.pinned || StepsOf(*plan.layout, request).stop <=
                                   SettledSteps(*log_.state().catalog->Find(plan.layout->array));
@@ -71,7 +108,7 @@ Answered<AwaitWritesMethod> GuessService::AwaitWrites(const pb::ReadRequest& req
     if (plan.layout->shard_strides[plan.layout->order_dim] != 0)
       co_await SleepUntil(next_follower_at_ = std::max(next_follower_at_ + kFollowerGap, Now()));
     co_return Answer<pb::Empty>{};
-  } while (co_await log_.NextBatch(call.deadline));
+  } while (co_await await_news());
   co_return Error(Code::kTimedOut, "the cells have not been written");
 }
 

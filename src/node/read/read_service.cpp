@@ -89,6 +89,7 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
     UPWELL_CO_TRY(PlanRead(log_.state(), request));
   }
   if (request.guess()) {
+    guesses_.Qualify(plan, answer.message);
     guesses_.CountSent(answer.message.unchanged() ? 0 : plan.selected.bytes);
   } else if (!answer.message.unchanged()) {
     ++reads_;
