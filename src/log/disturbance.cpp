@@ -11,6 +11,7 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kMostArrays = 4096;  // More count as every array.
+constexpr std::size_t kMostApart = 64;     // Further sketches join one that their array has.
 
 enum class Reach : std::uint8_t {
   kArrays,  // Any harm shows in the boxes that it writes, or in the entries of the arrays.
@@ -118,7 +119,8 @@ class Finder {
   explicit Finder(const LogState& state) : state_(state) {}
 
   void AddRecord(int place, const pb::Record& record) {
-    if (ReachOf(record) == Reach::kEverything) Add(place, kEveryArray, StepSpan::Whole());
+    if (ReachOf(record) == Reach::kEverything)
+      Add(place, kEveryArray, Sketch::Of(StepSpan::Whole()));
     const pb::Change& change = record.change();
     if (change.give_up()) return;
     for (const pb::Edit& edit : change.edits()) {
@@ -143,7 +145,7 @@ class Finder {
       const std::shared_ptr<const Catalog>& after = trial.state().catalog;
       before->arrays.ForEachNotIn(after->arrays, [&](ArrayId id, const auto& entry) {
         if (state_.catalog->arrays.contains(id))
-          Add(place, id, StepsChanged(*entry, after->Find(id).get()));
+          Add(place, id, Sketch::Of(StepsChanged(*entry, after->Find(id).get())));
       });
       before = after;
       ++place;
@@ -151,8 +153,8 @@ class Finder {
   }
 
   Disturbance Finish() && {
-    if (found_.steps.contains(kEveryArray) || found_.steps.size() > kMostArrays)
-      found_.steps = {{kEveryArray, StepSpan::Whole()}};
+    if (found_.chunks.contains(kEveryArray) || found_.chunks.size() > kMostArrays)
+      found_.chunks = {{kEveryArray, Sketch::Of(StepSpan::Whole())}};
     return std::move(found_);
   }
 
@@ -162,15 +164,19 @@ class Finder {
     const auto* array = state_.catalog->arrays.Get(ArrayId{part.array()});
     const Result<Box> box = DecodeBox(part.box());
     if (array == nullptr || !box.ok() || box->rank() != (*array)->layout->rank) return;
-    const Range& steps = (*box)[(*array)->layout->order_dim];
-    if (Sabotaged("note-new-cells")) Add(place, (*array)->id(), {steps.start, steps.stop});
-    if (!Sabotaged("overwrite-without-note"))
-      Add(place, (*array)->id(), {steps.start, std::min(steps.stop, SettledSteps(**array))});
+    Sketch written = Sketch::Of(*(*array)->layout, *box);
+    if (Sabotaged("note-new-cells")) Add(place, (*array)->id(), written);
+    written.steps.stop = std::min(written.steps.stop, SettledSteps(**array));
+    if (!Sabotaged("overwrite-without-note")) Add(place, (*array)->id(), written);
   }
 
-  void Add(int place, ArrayId array, StepSpan steps) {
-    if (steps.empty()) return;
-    found_.steps[array].Add(steps);
+  void Add(int place, ArrayId array, const Sketch& chunks) {
+    if (chunks.steps.empty()) return;
+    const auto [first, last] = found_.chunks.equal_range(array);
+    const auto known = std::find_if(first, last, [&](const auto& one) {
+      return one.second.steps == chunks.steps || found_.chunks.size() >= kMostApart;
+    });
+    (known != last ? known : found_.chunks.emplace(array, Sketch()))->second.Add(chunks);
     found_.records.insert(place);
   }
 

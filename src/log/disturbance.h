@@ -4,15 +4,15 @@
 #include <map>
 #include <set>
 
+#include "log/sketch.h"
 #include "log/state.h"
-#include "log/step_span.h"
 
 namespace upwell {
 
 inline constexpr ArrayId kEveryArray{};
 
 struct Disturbance {
-  std::map<ArrayId, StepSpan> steps;
+  std::multimap<ArrayId, Sketch> chunks;
   std::set<int> records;  // Those of the batch that cause it.
 };
 

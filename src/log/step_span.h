@@ -13,6 +13,7 @@ struct StepSpan {
 
   // Takes in the steps between them too.
   void Add(StepSpan other) { *this = {std::min(start, other.start), std::max(stop, other.stop)}; }
+  bool operator==(const StepSpan&) const = default;
   bool empty() const { return start >= stop; }
   bool Touches(StepSpan other) const { return start < other.stop && other.start < stop; }
   bool Covers(StepSpan other) const { return start <= other.start && other.stop <= stop; }

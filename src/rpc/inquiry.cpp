@@ -10,8 +10,8 @@ constexpr Duration kLeastResendGap = 1ms;
 
 }  // namespace
 
-bool Testimony::Confirms(std::uint64_t of, Version version, StepSpan wanted) const {
-  return panel != 0 && panel == of && steps.Covers(wanted) &&
+bool Testimony::Confirms(std::uint64_t of, Version version, const Sketch& wanted) const {
+  return panel != 0 && panel == of && chunks.Covers(wanted) &&
          (mark <= version || Sabotaged("ignore-marks"));
 }
 
@@ -21,8 +21,8 @@ Inquiry::Inquiry(const Question& question, DatagramSocket& socket, std::uint64_t
       socket_(socket),
       began_(now),
       send_at_(now),
-      asked_{panel_.card.key_id(), FirstNonce(nonce), question.array, question.steps},
-      testimony_{.steps = question.steps} {}
+      asked_{panel_.card.key_id(), FirstNonce(nonce), question.array, question.chunks},
+      testimony_{.chunks = question.chunks} {}
 
 MonotonicTime Inquiry::Send(MonotonicTime now) {
   if (now < send_at_) return send_at_;

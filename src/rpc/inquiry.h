@@ -26,18 +26,18 @@ struct Panel {
 struct Question {
   std::shared_ptr<const Panel> panel;
   ArrayId array{};
-  StepSpan steps = {};
+  Sketch chunks = {};
 };
 
-// What a quorum said of one array's steps.
+// What a quorum said of one array's chunks.
 struct Testimony {
-  // Whether those of the steps that were settled at `version`, when the log named the panel `of`,
-  // were still the same when the question was put.
-  bool Confirms(std::uint64_t of, Version version, StepSpan wanted) const;
+  // Whether those of the chunks whose steps were settled at `version`, when the log named the panel
+  // `of`, were still the same when the question was put.
+  bool Confirms(std::uint64_t of, Version version, const Sketch& wanted) const;
 
   std::uint64_t panel = 0;  // Zero if no quorum has answered.
   Version mark{};
-  StepSpan steps = {};
+  Sketch chunks = {};
 };
 
 // Reads no clock. Times say only when to send again.

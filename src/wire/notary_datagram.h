@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
-#include "log/step_span.h"
+#include "log/sketch.h"
 
 namespace upwell {
 
@@ -19,12 +19,12 @@ struct NotaryDatagram {
   std::uint64_t key_id = 0;
   std::uint64_t nonce = 0;  // Never used twice, so that no answer is older than its question.
   ArrayId array{};
-  StepSpan steps = {};
+  Sketch chunks = {};
   std::uint64_t token = 0;
   Version mark{};
   std::uint64_t seal = 0;
 };
-static_assert(sizeof(NotaryDatagram) == 64);
+static_assert(sizeof(NotaryDatagram) == 96);
 
 // Derives readers' keys from the nodes' secret, so that notaries keep nothing for a reader.
 class NotaryKeys {

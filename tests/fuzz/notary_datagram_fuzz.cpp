@@ -24,7 +24,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   panel->card.set_key(key);
   std::set<std::uint64_t> unheard{1, 2, 3};
   for (const std::uint64_t token : unheard) panel->card.add_seats()->set_token(token);
-  const Question question{panel, ArrayId{1}, {0, 1}};
+  const Question question{panel, ArrayId{1}, Sketch::Of({0, 1})};
   NoSocket socket;
   Inquiry inquiry(question, socket, /*nonce=*/0, {});
   inquiry.Send({});

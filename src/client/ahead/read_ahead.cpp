@@ -151,7 +151,7 @@ std::optional<Question> ReadAhead::QuestionFor(const Slice& slice, FreshShape sh
   if (slice.fetching || !slice.attested.panel ||
       (shape == FreshShape::kAll && !Sabotaged("held-cells-cover-shape")))
     return std::nullopt;
-  return Question{slice.attested.panel, state_->reader->array_id(), slice.steps};
+  return Question{slice.attested.panel, state_->reader->array_id(), slice.chunks};
 }
 
 bool ReadAhead::IsCurrent(Slice& slice, const KnownArray::Facts& facts, FreshShape shape,
@@ -159,7 +159,7 @@ bool ReadAhead::IsCurrent(Slice& slice, const KnownArray::Facts& facts, FreshSha
   if (state_->reader->snapshot()) return slice.is_whole && !slice.fetching;
   if (!QuestionFor(slice, shape)) return false;
   Attestation& attested = slice.attested;
-  if (!testimony.Confirms(attested.panel->card.id(), attested.version, slice.steps)) {
+  if (!testimony.Confirms(attested.panel->card.id(), attested.version, slice.chunks)) {
     if (testimony.panel != 0) attested = {};  // Marks never fall, so it is no use to ask again.
     return false;
   }

@@ -28,7 +28,7 @@ struct Slice {
 
   const Boxes boxes;
   const std::int64_t bytes;
-  const StepSpan steps;
+  const Sketch chunks;
 
   // Under the queue's lock.
   bool fetching = false;

@@ -47,7 +47,7 @@ class AccessControl {
     if (kIsOneOf<M, ReadMethod, AwaitStepMethod, MapMethod, StatusMethod> ||
         Sabotaged("serve-revoked-user")) {
     } else if (kIsOneOf<M, HintMethod, AwaitWritesMethod, ReportUseMethod>) {
-      UPWELL_CO_TRY(co_await freshness_.Await(subject.array, StepSpan::Entry()));
+      UPWELL_CO_TRY(co_await freshness_.Await(subject.array, Sketch::Of(StepSpan::Entry())));
     } else {
       UPWELL_CO_TRY(co_await barriers_.Pass());
     }

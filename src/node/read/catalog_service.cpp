@@ -178,8 +178,8 @@ Answered<AwaitStepMethod> CatalogService::AwaitStep(const pb::AwaitStepRequest& 
   if (request.step() < 0 || request.step() == INT64_MAX) {
     co_return Error(Code::kOutOfRange, "there can be no step {}", request.step());
   }
-  UPWELL_CO_TRY(
-      co_await freshness_.Await(ArrayId{request.array()}, {request.step(), request.step() + 1}));
+  UPWELL_CO_TRY(co_await freshness_.Await(ArrayId{request.array()},
+                                          Sketch::Of({request.step(), request.step() + 1})));
   co_return co_await Await(request.wait_ms(), [&](const Catalog& catalog) -> Result<bool> {
     const auto array = catalog.Find(ArrayId{request.array()});
     if (!array) return NoSuchArray(ArrayId{request.array()});

@@ -99,7 +99,7 @@ Answered<AwaitWritesMethod> GuessService::AwaitWrites(const pb::ReadRequest& req
       continue;
     }
     const bool settled =
-        plan.moment.pinned || StepsOf(*plan.layout, request).stop <=
+        plan.moment.pinned || SketchOf(*plan.layout, request).steps.stop <=
                                   SettledSteps(*log_.state().catalog->Find(plan.layout->array));
     // Cells may travel while other parts of their step are being written.
     if (!settled && (request.has_cells() || !HasWholeChunks(plan))) continue;

@@ -88,14 +88,12 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
   return plan;
 }
 
-StepSpan StepsOf(const Layout& layout, const pb::ReadRequest& request) {
-  StepSpan steps;
-  const int first = 3 * layout.order_dim;
+Sketch SketchOf(const Layout& layout, const pb::ReadRequest& request) {
+  Sketch chunks;
   for (const pb::Selection& selection : request.selections()) {
-    if (first + 1 < selection.box_size())
-      steps.Add({selection.box(first), selection.box(first + 1)});
+    if (const auto box = DecodeBox(selection.box()); box.ok()) chunks.Add(Sketch::Of(layout, *box));
   }
-  return steps;
+  return chunks;
 }
 
 CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan)

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "log/step_span.h"
+#include "log/sketch.h"
 #include "node/common/selections.h"
 #include "node/image/images.h"
 
@@ -29,7 +29,7 @@ struct ReadPlan {
 
 Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request);
 // Of all its boxes that are well formed.
-StepSpan StepsOf(const Layout& layout, const pb::ReadRequest& request);
+Sketch SketchOf(const Layout& layout, const pb::ReadRequest& request);
 
 // Takes each cut's image as it comes, so that a large read need not hold them all.
 class CellCutter {

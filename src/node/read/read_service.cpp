@@ -115,14 +115,14 @@ Task<Result<Freshness::By>> ReadService::Freshen(const pb::ReadRequest& request,
   if (request.at() != 0 || request.guess()) {
     if (call.from->account.grant == Version{} || Sabotaged("guess-for-revoked-user"))
       co_return Freshness::By::kNotaries;
-    co_return co_await freshness_.Await(id, StepSpan::Entry());
+    co_return co_await freshness_.Await(id, Sketch::Of(StepSpan::Entry()));
   }
   const auto array = log_.state().catalog->Find(id);
   const bool needs_length =
       request.shape_version() != 0 && !request.any_steps() && !Sabotaged("notaries-cover-length");
   Freshness::By by = Freshness::By::kBarrier;
   if (array && !needs_length && request.snapshot().empty()) {
-    UPWELL_CO_LET(shown, co_await freshness_.Await(id, StepsOf(*array->layout, request)));
+    UPWELL_CO_LET(shown, co_await freshness_.Await(id, SketchOf(*array->layout, request)));
     by = shown;
   } else {
     UPWELL_CO_TRY(co_await barriers_.Pass());

@@ -21,18 +21,18 @@ Task<> Freshness::Run() {
   }
 }
 
-Task<Result<Freshness::By>> Freshness::Await(ArrayId array, StepSpan steps) {
+Task<Result<Freshness::By>> Freshness::Await(ArrayId array, const Sketch& chunks) {
   const auto [shared, is_first] = unsent_.try_emplace(array);
-  shared->second.steps.Add(steps);
+  shared->second.chunks.Add(chunks);
   const Future<Testimony> testimony = shared->second.testimony;
   if (is_first) asking_.Spawn(Ask(array));
   co_await testimony.Wait();
-  if (Holds(testimony.value(), array, steps)) co_return By::kNotaries;
+  if (Holds(testimony.value(), array, chunks)) co_return By::kNotaries;
 
   // The batch that it lacks is often on its way, and comes before a barrier could.
   const Future<Result<By>> fresh;
   const auto follow = [&]() -> Task<> {
-    while (!Holds(testimony.value(), array, steps)) co_await log_.NextBatch();
+    while (!Holds(testimony.value(), array, chunks)) co_await log_.NextBatch();
     fresh.Set(By::kNotaries);
   };
   const auto pass = [&]() -> Task<> {
@@ -54,18 +54,18 @@ bool Freshness::Sits() const {
 
 Task<> Freshness::Ask(ArrayId array) {
   const Shared shared = std::move(unsent_.extract(array).mapped());
-  const Question question{panel_, array, shared.steps};
+  const Question question{panel_, array, shared.chunks};
   if (!question.panel) co_return shared.testimony.Set({});
   shared.testimony.Set(co_await caller_.Ask(question));
   caller_.Retry(question.panel);
 }
 
-bool Freshness::Holds(const Testimony& testimony, ArrayId array, StepSpan steps) const {
+bool Freshness::Holds(const Testimony& testimony, ArrayId array, const Sketch& chunks) const {
   const LogState& state = log_.state();
   const auto* entry = state.catalog->arrays.Get(array);
-  const bool settled = steps.stop <= (entry != nullptr ? SettledSteps(**entry) : 0);
+  const bool settled = chunks.steps.stop <= (entry != nullptr ? SettledSteps(**entry) : 0);
   return (settled || Sabotaged("notaries-cover-new-steps")) &&
-         testimony.Confirms(state.panel.id(), state.version, steps);
+         testimony.Confirms(state.panel.id(), state.version, chunks);
 }
 
 }  // namespace upwell

@@ -16,9 +16,9 @@ class Freshness {
 
   Task<> Run();
 
-  // On success, this node has applied every record from before the call that concerns these steps
+  // On success, this node has applied every record from before the call that concerns these chunks
   // of the array, or anybody's right to read it. By a barrier, it has applied all others too.
-  Task<Result<By>> Await(ArrayId array, StepSpan steps);
+  Task<Result<By>> Await(ArrayId array, const Sketch& chunks);
 
   // Whether the panel has for some seconds left this node's datagrams unanswered.
   bool IsUnheard() const;
@@ -28,12 +28,12 @@ class Freshness {
  private:
   // All who come to ask about one array at one time share a question.
   struct Shared {
-    StepSpan steps;
+    Sketch chunks;
     Future<Testimony> testimony;
   };
 
   Task<> Ask(ArrayId array);
-  bool Holds(const Testimony& testimony, ArrayId array, StepSpan steps) const;
+  bool Holds(const Testimony& testimony, ArrayId array, const Sketch& chunks) const;
 
   const LogView& log_;
   Barriers& barriers_;

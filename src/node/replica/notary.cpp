@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/sabotage.h"
 #include "base/status.h"
 #include "log/disturbance.h"
@@ -51,7 +53,7 @@ Task<> Notary::Run() {
     co_await barriers_.passed().Wait();
     const std::scoped_lock lock(mutex_);
     if (!Sabotaged("overlook-new-panel"))
-      marks_.Raise(kEveryArray, StepSpan::Whole(), Version{log_.state().panel.since()});
+      marks_.Raise(kEveryArray, Sketch::Of(StepSpan::Whole()), Version{log_.state().panel.since()});
     if (!log_.state().panel.dismissed())
       answers_until_ = barriers_.fresh_at() + NotaryFadesAfter(options_);
   }
@@ -92,8 +94,12 @@ Answered<NoteMethod> Notary::Note(const pb::NoteRequest& request) {
   Answer<pb::NoteResponse> answer;
   if (request.to().token() == token_) {
     const std::scoped_lock lock(mutex_);
-    for (const pb::NoteRequest::Steps& steps : request.steps())
-      marks_.Raise(ArrayId{steps.array()}, {steps.start(), steps.stop()}, Version{request.mark()});
+    for (const pb::NoteRequest::Chunks& noted : request.chunks()) {
+      Sketch chunks = Sketch::Of({noted.start(), noted.stop()});
+      std::ranges::copy(noted.tiles() | std::views::take(chunks.tiles.size()),
+                        chunks.tiles.begin());
+      marks_.Raise(ArrayId{noted.array()}, chunks, Version{request.mark()});
+    }
   } else if ((port_ != 0 && request.to().port() == port_) || Sabotaged("succeed-by-address")) {
     answer.message.set_from(pb::NoteResponse::SUCCESSOR);
   } else if (directory_ != 0 && request.to().directory() == directory_) {
@@ -112,7 +118,7 @@ bool Notary::Respond(std::span<std::byte> bytes, MonotonicTime now) {
   {
     const std::scoped_lock lock(mutex_);
     if (now >= answers_until_ && !Sabotaged("answer-out-of-touch")) return false;
-    datagram.mark = marks_.Highest(datagram.array, datagram.steps);
+    datagram.mark = marks_.Highest(datagram.array, datagram.chunks);
   }
   datagram.token = token_;
   datagram.Seal(key);

@@ -13,11 +13,13 @@ Task<Status> Notes::Give(const Disturbance& disturbance) {
   UPWELL_CO_TRY(trouble_);
   pb::NoteRequest note;
   note.set_mark(Raw(log_.state().version) + (Sabotaged("mark-last-version") ? 0 : 1));
-  for (const auto& [array, steps] : disturbance.steps) {
-    pb::NoteRequest::Steps& out = *note.add_steps();
+  for (const auto& [array, chunks] : disturbance.chunks) {
+    pb::NoteRequest::Chunks& out = *note.add_chunks();
     out.set_array(Raw(array));
-    out.set_start(steps.start);
-    out.set_stop(steps.stop);
+    out.set_start(chunks.steps.start);
+    out.set_stop(chunks.steps.stop);
+    if (chunks.tiles != Sketch::kAllTiles)
+      out.mutable_tiles()->Assign(chunks.tiles.begin(), chunks.tiles.end());
   }
   ++given_;
   co_return co_await Deliver(std::move(note));

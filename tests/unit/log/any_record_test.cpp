@@ -408,12 +408,24 @@ bool ReadsOtherwise(const ArrayEntry& before, const ArrayEntry* after, std::int6
          (before.published.Covers(step, step + 1) && !after->published.Covers(step, step + 1));
 }
 
-bool Writes(const CommittedWrite* write, const ArrayEntry& array, std::int64_t step) {
-  return write != nullptr && std::ranges::any_of(write->parts, [&](const auto& part) {
-           if (part.array->id() != array.id() || part.box.cell_count() == 0) return false;
-           const Range& steps = part.box[array.layout->order_dim];
-           return steps.start <= step && step < steps.stop;
-         });
+Sketch Written(const CommittedWrite* write, const ArrayEntry& array, std::int64_t step) {
+  Sketch written;
+  if (write == nullptr) return written;
+  for (const auto& part : write->parts) {
+    if (part.array->id() != array.id() || part.box.cell_count() == 0) continue;
+    const Sketch chunks = Sketch::Of(*array.layout, part.box);
+    if (chunks.steps.Touches({step, step + 1})) written.Add({{step, step + 1}, chunks.tiles});
+  }
+  return written;
+}
+
+Sketch NotedAt(const Disturbance& noted, ArrayId array, std::int64_t step) {
+  Sketch all;
+  for (const auto& [id, chunks] : noted.chunks) {
+    if ((id == array || id == kEveryArray) && chunks.steps.Touches({step, step + 1}))
+      all.Add(chunks);
+  }
+  return all;
 }
 
 TEST(AnyBatch, ChangesNoSettledStepThatItsDisturbanceLeavesOut) {
@@ -426,17 +438,18 @@ TEST(AnyBatch, ChangesNoSettledStepThatItsDisturbanceLeavesOut) {
       ASSERT_TRUE(batch.ParseFromString(log.BatchOf(maker.Next())));
       while (batch.records_size() <= i % 8) *batch.add_records() = maker.Next();
       const std::shared_ptr<const Catalog> before = log.state().catalog;
-      std::map<ArrayId, StepSpan> noted = DisturbanceBy(batch, log.state()).steps;
+      const Disturbance noted = DisturbanceBy(batch, log.state());
       const auto check = [&](const AppliedRecord& applied) {
         for (const auto& [id, array] : before->arrays) {
           const auto after = log.state().catalog->Find(id);
           for (std::int64_t step = 0; step < std::min<std::int64_t>(SettledSteps(*array), 20);
                ++step) {
-            if (array->dropped.Covers(step, step + 1) ||
-                !(ReadsOtherwise(*array, after.get(), step) || Writes(applied.write, *array, step)))
-              continue;
+            if (array->dropped.Covers(step, step + 1)) continue;
+            Sketch changed = Written(applied.write, *array, step);
+            if (ReadsOtherwise(*array, after.get(), step)) changed = Sketch::Of({step, step + 1});
+            if (changed.steps.empty()) continue;
             ++changes;
-            EXPECT_TRUE(noted.contains(kEveryArray) || noted[id].Covers({step, step + 1}))
+            EXPECT_TRUE(NotedAt(noted, id, step).Covers(changed))
                 << "seed " << seed << ", batch " << i << ", step " << step;
           }
         }

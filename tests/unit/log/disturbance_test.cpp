@@ -84,7 +84,9 @@ class Disturbances : public testing::Test {
   // Gives their note in words, and then has the log accept them.
   std::string Noted(const std::vector<pb::Record>& records) {
     std::string words;
-    for (const auto& [id, steps] : Of(records).steps) {
+    std::map<ArrayId, StepSpan> noted;
+    for (const auto& [id, chunks] : Of(records).chunks) noted[id].Add(chunks.steps);
+    for (const auto& [id, steps] : noted) {
       words += id == kEveryArray ? "all" : log_.state().catalog->Find(id)->spec.name;
       if (!steps.Covers(StepSpan::Whole()))
         words += fmt::format("[{}:{}]", steps.start, steps.stop);
@@ -116,6 +118,12 @@ TEST_F(Disturbances, SoDoPreparedPartsAndClearedCells) {
     *edit.mutable_clear_cells() = Write(4, 5).change().parts(0);
   };
   EXPECT_EQ(NotedEdit(clear), "g/a") << "it counts as a restart";
+}
+
+TEST_F(Disturbances, WritesToStepsFarApartSpareThoseBetween) {
+  const auto noted = Of({Write(0, 1), Write(4, 5), Write(0, 1)}).chunks;
+  ASSERT_EQ(noted.size(), 2);
+  for (const auto& [id, chunks] : noted) EXPECT_FALSE(chunks.steps.Touches({1, 4}));
 }
 
 TEST_F(Disturbances, OnlyTheRecordsThatDisturbAreNamed) {
@@ -177,7 +185,7 @@ TEST_F(Disturbances, ASecondLayoutNeverDisturbsItsArray) {
     };
     EXPECT_EQ(NotedEdit(claim), "");
   }
-  const auto gone = Of({Edit([&](pb::Edit& edit) { edit.set_remove_layout(layout); })}).steps;
+  const auto gone = Of({Edit([&](pb::Edit& edit) { edit.set_remove_layout(layout); })}).chunks;
   EXPECT_TRUE(gone.size() == 1 && gone.contains(ArrayId{layout}));
 }
 
@@ -240,7 +248,7 @@ TEST_F(Disturbances, RevocationsPanelsAndGivenUpWritesDisturbEverything) {
     records[2].mutable_losses()->set_action(static_cast<pb::Losses::Action>(action));
     for (const pb::Record& record : records) {
       const bool harmless = record.has_losses() && action == pb::Losses::NOTE;
-      EXPECT_EQ(Of({record}).steps.contains(kEveryArray), !harmless) << record.kind_case();
+      EXPECT_EQ(Of({record}).chunks.contains(kEveryArray), !harmless) << record.kind_case();
     }
   }
 }

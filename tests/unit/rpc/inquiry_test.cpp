@@ -9,7 +9,7 @@ namespace {
 class InquiryTest : public testing::Test, private DatagramSocket {
  protected:
   static constexpr std::uint64_t kPanel = 77;
-  static constexpr StepSpan kSteps{4, 8};
+  static constexpr Sketch kSteps = Sketch::Of({4, 8});
 
   InquiryTest() { inquiry_.Send({}); }
 
@@ -51,11 +51,11 @@ TEST_F(InquiryTest, AQuorumConfirmsOnlyItsPanelAndStepsFromItsHighestMarkOn) {
   EXPECT_FALSE(said.Confirms(0, Version{20}, kSteps));
   EXPECT_TRUE(IsDoneAfter(AnswerOf(1, 10)));
   EXPECT_TRUE(said.Confirms(kPanel, Version{20}, kSteps));
-  EXPECT_TRUE(said.Confirms(kPanel, Version{21}, {5, 6}));
+  EXPECT_TRUE(said.Confirms(kPanel, Version{21}, Sketch::Of({5, 6})));
   EXPECT_FALSE(said.Confirms(kPanel, Version{19}, kSteps));
   EXPECT_FALSE(said.Confirms(kPanel + 1, Version{20}, kSteps));
-  EXPECT_FALSE(said.Confirms(kPanel, Version{20}, {3, 8}));
-  EXPECT_FALSE(said.Confirms(kPanel, Version{20}, {4, 9}));
+  EXPECT_FALSE(said.Confirms(kPanel, Version{20}, Sketch::Of({3, 8})));
+  EXPECT_FALSE(said.Confirms(kPanel, Version{20}, Sketch::Of({4, 9})));
 }
 
 TEST_F(InquiryTest, ANotaryThatAnswersAgainCountsOnce) {
