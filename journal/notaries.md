@@ -96,6 +96,5 @@ At eight times the pace, the median read took 0.075 ms and the 99th centile 43 m
 
 ## Not built
 
-- Marks know steps, and not chunks. In an ensemble whose members lag, the last write to a step sends every product's next read to the nodes.
 - A notary has one thread. The design measured 432,000 answers a second for a bare one.
 - A read that was not foreseen takes two round trips in a row, to the node and from there to the panel. The client could ask both at once.

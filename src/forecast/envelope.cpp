@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/units.h"
+#include "grid/cuts.h"
 
 namespace upwell {
 namespace {
@@ -14,6 +15,8 @@ constexpr int kMaxMoves = 16;
 constexpr std::int64_t kWidthPerMarginCell = 5;
 // Sending this much costs about as much time as the round trip that it saves.
 constexpr std::int64_t kMaxWasteBytes = 512 * kKiB;
+// However few cells it wastes, a node may have to load whole chunks for them.
+constexpr std::int64_t kMostChunksPerChunkRead = 8;
 constexpr Duration kLeastTimePerWastedByte = 100ns;
 constexpr Duration kLeastInterval = 2ms;  // A quicker reader would ask before they had arrived.
 
@@ -40,6 +43,12 @@ std::optional<Range> Enclose(auto at, int moves) {
   range.start -= margin * last.step;
   range.stop += margin * last.step;
   return range;
+}
+
+std::int64_t ChunksIn(const Box& box, const Layout& layout) {
+  Coords any_shape;
+  any_shape.fill(kMaxExtent);
+  return Cuts(layout, ClipTo(box, any_shape)).size();
 }
 
 // Most readers without a pattern jump far, and two moves show that at a tenth of the cost.
@@ -72,6 +81,9 @@ std::vector<Box> Envelopes(const History& reads, const Layout& layout, Duration 
         box.push_back(Enclose(at, moves).value_or(Range{0, kMaxExtent}));
       }
       waste = std::max(waste, box.cell_count() - reads[age].cell_count());
+      if (waste <= least_waste &&
+          ChunksIn(box, layout) > kMostChunksPerChunkRead * ChunksIn(reads[age], layout))
+        waste = INT64_MAX;
     }
     if (waste > least_waste) continue;
     best = std::move(boxes);

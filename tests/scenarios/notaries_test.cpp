@@ -314,6 +314,27 @@ TEST_F(Notaries, AnswersToAnEarlierQuestionDoNotCount) {
   EXPECT_FALSE(IsThere());
 }
 
+TEST_F(Notaries, AWriteOutdatesOnlyTheChunksInLineWithIt) {
+  Fetch({{0, 1}, {0, 10}, {2, 4}});
+  Write({{0, 2}, {0, 10}, {4, 16}});
+  EXPECT_TRUE(IsThere());
+  Fetch({{0, 1}, {0, 10}, {2, 4}});
+  Write({{0, 1}, {9, 10}, {0, 3}});
+  EXPECT_EQ(ReadAndFinish(), "");
+}
+
+// Rows stand for an ensemble's members, and columns for its fields.
+TEST_F(Notaries, AFieldOfAllMembersIsThereOnceTheOneThatLagsHasWrittenIt) {
+  Edit(edit::Resize{scenario.array.id, {4, 10, 16}});
+  scenario.array.NoteLength(4, scenario.testbed.witness.Tick());
+  Write({{1, 2}, {0, 10}, {0, 16}});
+  Write({{2, 4}, {0, 8}, {0, 16}});
+  Fetch({{2, 3}, {0, 10}, {0, 2}});
+  for (std::int64_t x = 0; x < 16; x += 2) Write({{2, 3}, {8, 10}, {x, x + 2}});
+  EXPECT_TRUE(IsThere());
+  EXPECT_EQ(Finish(), "");
+}
+
 TEST_F(Notaries, HeldCellsAreAsOldAsTheirOldestPart) {
   const Box box = ChunkOf(others[0]);
   Fetch(scenario.whole_step);

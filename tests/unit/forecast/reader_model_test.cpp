@@ -220,6 +220,11 @@ TEST(ReaderModel, EnclosesNoneForAReaderThatCouldNotUseIt) {
   EXPECT_LT(Enclosed(reads, /*may_enclose=*/false), Enclosed(reads) / 2);
 }
 
+TEST(ReaderModel, EnclosesNoneThatWouldLoadManyChunksForAFewCells) {
+  std::mt19937 random(1);
+  EXPECT_LE(Enclosed(Each(300, [&](int) { return At(random() % 100, 0, {0, 2}, {0, 2}); })), 10);
+}
+
 TEST(ReaderModel, FollowsSeriesFromPointToPoint) {
   const auto read = [](int i) {
     return Box{{0, 1}, {0, 9000}, {i / 30, i / 30 + 1}, {i % 30, i % 30 + 1}};
