@@ -75,8 +75,8 @@ These single runs used the shared replay at a high priority, on a machine that w
 | Change | `small`, stall | `real`, stall |
 | --- | --- | --- |
 | Neither | 4.3% | |
-| Only the wait | WAITONLY | |
-| Only the marks | MARKSONLY | |
+| Only the wait | 2.4% | |
+| Only the marks | 3.6% | |
 | Both | 0.69% | 0.14% |
 
 At `real`, 40% of what is left falls on the run's last step. No member is past it, so it is settled only once it is whole, which is when its readers come.
