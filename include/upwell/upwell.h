@@ -278,6 +278,7 @@ class Cluster {
 
   struct State;
   explicit Cluster(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  const std::shared_ptr<State>& state() const { return state_; }
 
  private:
   std::shared_ptr<State> state_;
