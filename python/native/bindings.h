@@ -33,6 +33,7 @@ void BindSource(nanobind::module_& module);
 void BindTransaction(nanobind::module_& module);
 void BindArray(nanobind::module_& module);
 void BindBatch(nanobind::module_& module);
+void BindJoint(nanobind::module_& module);
 void BindStream(nanobind::module_& module);
 void BindCluster(nanobind::module_& module);
 

@@ -15,6 +15,7 @@ NB_MODULE(_native, module) {
   upwell::python::BindTransaction(module);
   upwell::python::BindArray(module);
   upwell::python::BindBatch(module);
+  upwell::python::BindJoint(module);
   upwell::python::BindStream(module);
   upwell::python::BindCluster(module);
 }

@@ -49,7 +49,10 @@ class Contents:
     @classmethod
     def fetch(cls, session: Session, name: str, levels: int | None = None) -> "Contents":
         """`name` may be a reference. With `levels`, whatever lies further below is left out."""
-        listing = session.list(name, levels, missing_ok=False)
+        return cls.of(session.list(name, levels, missing_ok=False))
+
+    @classmethod
+    def of(cls, listing: _native.Listing) -> "Contents":
         name, stored, infos, ids = listing.name, listing.groups, listing.arrays, listing.group_ids
         reused_at, life = listing.reused_at, listing.life
         if len(infos) == 1 and infos[0].spec.name == name:

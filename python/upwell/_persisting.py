@@ -15,14 +15,15 @@ from typing import Any
 
 # Begins the name of each dask array that xarray makes of a cluster's cells.
 NAME_PREFIX = "upwell-"
+_HANDLES = {("upwell._array", "Array"), ("upwell._views.source", "Source")}
 
 
 def holds_handle(lazy: Any) -> bool:
-    """Whether it is an `Array`, or one lies in its layers or tasks, whatever those are called."""
+    """Whether it is a handle, or one lies in its layers or tasks, whatever those are called."""
     unseen, seen = [lazy], set()
     while unseen:
         kind = type(part := unseen.pop())
-        if (kind.__module__, kind.__name__) == ("upwell._array", "Array"):
+        if (kind.__module__, kind.__name__) in _HANDLES:
             return True
         is_layer = kind.__module__.startswith(("xarray.", "upwell.", "dask.")) or kind in (
             dict,

@@ -15,7 +15,8 @@ GDAL_SUFFIX = ".json"  # By this, GDAL knows a Kerchunk file.
 _PATTERN = re.compile(
     r"(?:(?P<current>/current)|/at/(?P<at>[0-9]{1,19})(?:-(?P<life>[0-9a-f]{1,16}))?)?"
     r"(?:(?P<published>/published)|(?P<window>/window)(?:/(?P<first>[0-9]{1,18}))?)?"
-    r"(?:/snapshots/(?P<snapshot>.+?))??/(?P<protocol>zarr|dap|gdal|index)/(?P<path>.*)"
+    r"(?:/snapshots/(?P<snapshot>.+?))??(?:/(?P<view>cube|best))?"
+    r"/(?P<protocol>zarr|dap|gdal|index)/(?P<path>.*)"
 )
 
 
@@ -35,11 +36,16 @@ class Address:
     snapshot: str | None = None
     asks_current: bool = False  # Whether it asks for the address that is good now, and no data.
     life: int = 0  # Of the cluster. Two lives may use the same versions.
+    view: str | None = None  # "cube" or "best", for a group's cycles and members as one dataset.
 
     @classmethod
     def parse(cls, raw_path: str) -> "Address | None":
         found = _PATTERN.fullmatch("/index/" if raw_path == "/" else raw_path)
         if found is None or (found["window"] and found["protocol"] != "dap"):
+            return None
+        if found["view"] and (
+            found["published"] or found["window"] or found["protocol"] == "index"
+        ):
             return None
         return cls(
             found["protocol"],
@@ -50,6 +56,7 @@ class Address:
             found["snapshot"] and unquote(found["snapshot"]),
             bool(found["current"]),
             int(found["life"] or "0", 16),
+            found["view"],
         )
 
     @property
@@ -64,4 +71,5 @@ class Address:
         steps = "/published" * self.published if self.first is None else f"/window/{self.first}"
         snapshot = f"/snapshots/{quote(self.snapshot, safe='')}" if self.snapshot else ""
         at = f"/at/{self.at}-{self.life:x}" if self.life else f"/at/{self.at}" * (self.at > 0)
-        return f"{at}{steps}{snapshot}/{self.protocol}/{quote(self.path)}"
+        view = f"/{self.view}" if self.view else ""
+        return f"{at}{steps}{snapshot}{view}/{self.protocol}/{quote(self.path)}"

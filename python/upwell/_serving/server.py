@@ -16,7 +16,7 @@ from urllib.parse import quote
 from aiohttp import BasicAuth, web
 
 from upwell import errors
-from upwell._serving import callers, dap, kerchunk, versions, zarr_store
+from upwell._serving import callers, dap, forecasts, kerchunk, versions, zarr_store
 from upwell._serving.addresses import Address, Outdated
 from upwell._serving.dap_types import is_netcdf
 from upwell._serving.views import PLAIN_TEXT, Query, Reply
@@ -72,6 +72,9 @@ def _answer(endpoint: Endpoint, token: str, target: Address, *details: str) -> R
         raise errors.NotFound("names that begin with a dot are not served")
     live = callers.session_for(endpoint, token)
     try:
+        if target.view:
+            posed, target = forecasts.showing(live, target)
+            return use(posed)
         if target.snapshot is None:
             return use(live)
         return callers.in_snapshot(live, target.snapshot, use)

@@ -14,6 +14,9 @@ import xarray as xr
 from upwell import _reducing, _weighing
 from upwell._array import Array
 from upwell._stats import ReaderStats
+from upwell._views import reducing as view_reducing
+from upwell._views.joined import Joined
+from upwell._views.source import Source, sources
 from upwell._xarray import foresight
 from upwell._xarray.guards import only_for_speed
 from upwell._xarray.layers import Layers, lazy_data
@@ -41,14 +44,46 @@ def _in_xarray(data: Any, statistic: str, dims: Any, weights: Any, **options: An
     return getattr(data, statistic)(dims, **options)
 
 
+def _is_forward(item: Any) -> bool:
+    return (item.step or 1) > 0 if isinstance(item, slice) else not isinstance(item, np.ndarray)
+
+
+def _of_view(array: xr.DataArray, statistic: str, dims: set[Hashable], weights: Any) -> Any:
+    layers = Layers.of_view(lazy_data(array.variable))
+    if not layers or not all(map(_is_forward, layers.key.tuple)):
+        return None
+    joined, coding = layers.cells.variable, layers.coding()
+    if not coding or not isinstance(joined, Joined) or joined.form.unit_ns:
+        return None
+    sliced = [axis for axis, item in enumerate(layers.key.tuple) if isinstance(item, slice)]
+    axes, ((taken, _), _) = (
+        dict(zip(array.dims, sliced, strict=True)),
+        layers.cells.request(layers.key),
+    )
+    if weights is not None:
+        weights = _reducing.NamedWeights(
+            weights.values, [joined.dims[axes[d]] for d in weights.dims]
+        )
+    over = [axes[dim] for dim in array.dims if dim in dims]
+    with contextlib.suppress(ValueError, OverflowError):
+        values = view_reducing.reduce(joined, taken, statistic, over, weights, coding)
+        if values is not None:
+            return values.reshape(
+                [length for dim, length in array.sizes.items() if dim not in dims]
+            )
+    return None
+
+
 def _on_nodes(array: xr.DataArray, statistic: str, dims: set[Hashable], weights: Any) -> Any:
     """The values of the result, or None if xarray must work them out."""
     if weights is not None:
         array, weights = xr.align(array, weights, copy=False)
         if not dims | set(weights.dims) <= set(array.dims):
             return None
-    if not dims & set(array.dims) or not array.size or not (box := _stored(array, array.dims)):
+    if not dims & set(array.dims) or not array.size:
         return None
+    if not (box := _stored(array, array.dims)):
+        return _of_view(array, statistic, dims, weights)
     stored = zip(box.array.info().spec.dims, box.index, strict=True)
     names = dict(zip(array.dims, (dim for dim, i in stored if isinstance(i, slice)), strict=True))
     over = [names[dim] for dim in array.dims if dim in dims]
@@ -75,24 +110,25 @@ def _stand_in(data: Any, dims: set[Hashable]) -> Any:
     return first.copy(data={name: np.ones(v.shape, v.dtype) for name, v in first.items()})
 
 
-class Opened(list[Array]):
+class Opened(list[Array | Source]):
     """Stands where xarray keeps what closes a dataset, so that its handles outlast its loading."""
 
     def __call__(self) -> None:
         """There is nothing to close."""
 
 
-def _handles(data: Any) -> list[Array]:
+def _handles(data: Any) -> list[Array | Source]:
     lazies = [*map(lazy_data, foresight.variables_of(data))]
     for name, layer in getattr(data.__dask_graph__(), "layers", {}).items():
         lazies += layer.values() if name.startswith("original-") else []
-    found = [layers.cells.handle for layers in filter(None, map(Layers.of, lazies))]
+    layered: list[Any] = [Layers.of(lazy) or Layers.of_view(lazy) for lazy in lazies]
+    found = [layers.cells.handle for layers in layered if layers]
     opened = getattr(data, "_close", None)
     return list({*found, *(opened if isinstance(opened, Opened) else ())})
 
 
 def _stats_here(tokens: list[str]) -> tuple[object, list[ReaderStats]]:
-    known = filter(None, map(foresight.handles.get, tokens))
+    known = [own for token in tokens if (own := foresight.handles.get(token) or sources.get(token))]
     return (socket.gethostname(), os.getpid()), [array.stats() for array in known]
 
 

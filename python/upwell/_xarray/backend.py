@@ -1,7 +1,10 @@
 """Lets `xarray.open_dataset` read an array or a group, lazily."""
 
+import contextlib
 import inspect
 import sys
+import warnings
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -27,11 +30,12 @@ from upwell._group import Group
 from upwell._runs import published_runs
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
-from upwell._xarray import accessor, foresight, hooks
+from upwell._views.parts import declares_members
+from upwell._xarray import accessor, foresight, hooks, viewing
 from upwell._xarray.cells import BlankedCells, KeptLabels, LazyCells, kept_labels
 from upwell._xarray.dates import as_dates
 from upwell._xarray.restarts import MAX_IDLE_LABELS, RestartGuard, RestartGuards
-from upwell.errors import NotFound
+from upwell.errors import InvalidArgument, NotFound
 
 
 def _is_url(source: Any) -> bool:
@@ -176,17 +180,51 @@ class _NoSuchDataset(NotFound, FileNotFoundError):
     """Programs that were written for xarray's other backends catch the second."""
 
 
-def _fetch(source: Any, options: dict[str, Any]) -> tuple[Session, Contents, dict[str, Any]]:
-    """Takes Upwell's own options out of `options`. Also gives the steps to show of each group."""
+def _locate(source: Any, options: dict[str, Any]) -> tuple[Session, str]:
+    """Takes the options that it uses out of `options`."""
     session, name = locate(source, options.pop("credentials", None))
     if inner := (options.pop("group", None) or "").strip("/"):
         name = join(name, inner)
     if (snapshot := options.pop("snapshot", None)) is not None:
         session = session.at(snapshot)
+    return session, name
+
+
+@contextlib.contextmanager
+def _as_for_files() -> Iterator[None]:
     try:
-        root = Contents.fetch(session, name)
+        yield
     except NotFound as error:
         raise _NoSuchDataset(*error.args) from None
+
+
+def _check_is_no_forecast(root: Contents, dataset: xr.Dataset) -> None:
+    """Its variables lie further down, and an empty dataset would look like lost data."""
+    declared = _native.declarations_in(root.attributes)
+    parts = "cycles" if declared.cycles else "members" if declares_members(root) else None
+    inner = [name for name in root.groups if not name.startswith(".")]
+    if not inner or root.arrays.keys() - dataset.coords.keys():
+        return
+    views = "view='cube' or view='best'" if declared.cycles else "view='cube'"
+    advice = (
+        f"{root.name!r} has no variables of its own, only {parts or 'groups'} such as "
+        f"{inner[-1]!r}; open one of them, or all with xarray.open_datatree, or join them with "
+        + (views if parts else "view='cube' after set_cycles or set_members")
+    )
+    if parts and not root.arrays:
+        raise InvalidArgument(advice)
+    if parts or not root.arrays:
+        warnings.warn(advice, stacklevel=4)
+
+
+def _fetch(source: Any, options: dict[str, Any]) -> tuple[Session, Contents, dict[str, Any]]:
+    """Takes Upwell's own options out of `options`. Also gives the steps to show of each group."""
+    for option in ("view", *viewing.CHOICES):
+        if options.pop(option, None) is not None:
+            raise TypeError(f"{option}= is only for xarray.open_dataset with view='cube' or 'best'")
+    session, name = _locate(source, options)
+    with _as_for_files():
+        root = Contents.fetch(session, name)
     return session, root, _published(root) if options.pop("published", False) else {}
 
 
@@ -205,10 +243,21 @@ class UpwellBackend(BackendEntrypoint):
 
     def open_dataset(self, filename_or_obj: Any, **options: Any) -> xr.Dataset:
         """Takes xarray's options, and `snapshot`, `group`, `credentials` and `published`, which
-        shows only the steps that are published and not dropped."""
+        shows only the steps that are published and not dropped. `view` joins a group's cycles and
+        members, of which `cycles`, `members` and `inner` choose some. See docs/views.md."""
+        if options.get("view") is not None:
+            with _as_for_files():
+                view = viewing.open_asked(*_locate(filename_or_obj, options), options)
+            store = _Store(viewing.variables_of(view, options), view.attrs)
+            dataset = StoreBackendEntrypoint().open_dataset(store, **options)
+            dataset.set_close(accessor.Opened([view.source]))
+            return dataset
         session, root, steps = _fetch(filename_or_obj, options)
         indexes = _read_indexes(session, [root])
-        return _decode(session, root, steps.get("", {}), indexes, RestartGuards(indexes), **options)
+        guards = RestartGuards(indexes)
+        dataset = _decode(session, root, steps.get("", {}), indexes, guards, **options)
+        _check_is_no_forecast(root, dataset)
+        return dataset
 
     def open_groups_as_dict(self, filename_or_obj: Any, **options: Any) -> dict[str, xr.Dataset]:
         session, root, steps = _fetch(filename_or_obj, options)

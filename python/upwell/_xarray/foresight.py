@@ -14,9 +14,11 @@ from upwell import _native
 from upwell._array import Array
 from upwell._keys import frozen, frozen_keys
 from upwell._streams import MAX_DECLARED_BLOCKS
+from upwell._views.joined import Joined
 from upwell._xarray.cells import Delivery, Read
 from upwell._xarray.guards import only_for_speed
 from upwell._xarray.layers import Layers, lazy_data, source_of
+from upwell._xarray.view_cells import ViewDelivery
 
 # The window starts small, so that a job begins at once, and grows with each step that is done.
 FIRST_STEPS = 32
@@ -24,7 +26,8 @@ GROWTH_STEPS = 2
 MAX_WINDOW_BOXES = 100_000  # Scattered points take a box each.
 
 Selection = Mapping[Any, Any] | Iterable[Mapping[Any, Any]]
-Reads = list[tuple[Array, Read]]
+# An array with a `Read`, or a view's variable with what its `read` takes.
+Reads = list[tuple[Array | Joined, Any]]
 
 # The handles of this process by their tokens, which their copies in other processes share.
 handles = weakref.WeakValueDictionary[str, Array]()
@@ -32,9 +35,22 @@ handles = weakref.WeakValueDictionary[str, Array]()
 
 def reads_of(lazies: Iterable[Any]) -> Reads:
     """What loading these arrays of xarray's would read."""
-    found = filter(None, map(Layers.of, lazies))
-    reads = [(layers.cells.handle, layers.cells.plan(layers.key)) for layers in found]
-    return [(handle, read) for handle, read in reads if len(read.plan.boxes)]
+    reads: Reads = []
+    for lazy in lazies:
+        if layers := Layers.of(lazy):
+            if len((read := layers.cells.plan(layers.key)).plan.boxes):
+                reads.append((layers.cells.handle, read))
+        elif (view := Layers.of_view(lazy)) and isinstance(view.cells.variable, Joined):
+            reads.append((view.cells.variable, view.cells.request(view.key)[0]))
+    return reads
+
+
+def _of_arrays(reads: Reads) -> list[tuple[Array, Read]]:
+    return [(handle, read) for handle, read in reads if isinstance(handle, Array)]
+
+
+def _delivery_for(handle: Array | Joined) -> Delivery | ViewDelivery:
+    return Delivery(handle) if isinstance(handle, Array) else ViewDelivery(handle)
 
 
 class Announcer:
@@ -42,12 +58,12 @@ class Announcer:
     where ordinary reads find it. Whatever is unread when the announcer goes is withdrawn."""
 
     def __init__(self, *, deliver: bool) -> None:
-        self._deliver, self._delivery = deliver, functools.cache(Delivery)
+        self._deliver, self._delivery = deliver, functools.cache(_delivery_for)
         self._announcement = functools.cache(_native.Announcement)
 
-    def _to_nodes(self, reads: Iterable[tuple[Array, Read]]) -> Iterator[tuple[Any, Any]]:
+    def _to_nodes(self, reads: Reads) -> Iterator[tuple[Any, Any]]:
         """A stream tells the nodes of its next few dozen boxes, which may be less than a read."""
-        for handle, read in reads:
+        for handle, read in _of_arrays(reads):
             if not self._deliver or len(read.plan.boxes) > 1:
                 yield self._announcement(handle._native), read.plan.boxes
 
@@ -76,12 +92,12 @@ class Window:
                 return
             self._announcer.add(reads)
             self._ahead.append(reads)
-            self._boxes += sum(len(read.plan.boxes) for _, read in reads)
+            self._boxes += sum(len(read.plan.boxes) for _, read in _of_arrays(reads))
 
     def advance(self) -> None:
         """Says that one step is done."""
         self._announcer.passed(reads := self._ahead.popleft() if self._ahead else [])
-        self._boxes -= sum(len(read.plan.boxes) for _, read in reads)
+        self._boxes -= sum(len(read.plan.boxes) for _, read in _of_arrays(reads))
         self._extend(1 + GROWTH_STEPS)
 
 
@@ -171,7 +187,7 @@ class Sampler:
             reads = [*first_turn[place : place + 1], next(for_workers, [])]
             if self._turn and (type(index) is int or isinstance(index, np.integer)):
                 sent = _Index(index)
-                sent.given, sent.coming = index, [read for part in reads for _, read in part]
+                sent.given, sent.coming = index, [r for part in reads for _, r in _of_arrays(part)]
                 yield sent
             else:  # No other key can carry reads along, and still be itself.
                 yield index

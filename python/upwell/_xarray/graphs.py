@@ -30,7 +30,7 @@ def _gets(node: Any, lookup: Callable[[Any], Any]) -> Iterator[tuple[Any, Any]]:
     parts = node.args
     if getattr(node.func, "__name__", "") in _GETTERS and len(parts) > 1:
         source = _value(parts[0], lookup)
-        if Layers.of(source):
+        if Layers.of(source) or Layers.of_view(source):
             yield source, _value(parts[1], lookup)
     elif node.has_subgraph():  # Tasks that were fused into one.
         inner, _, names, *parts = parts  # type: ignore[assignment]

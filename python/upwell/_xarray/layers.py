@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 import numpy as np
 from xarray import Variable
@@ -11,6 +11,9 @@ from xarray.core import indexing
 
 from upwell._xarray.cells import BlankedCells, KeptLabels, Key, LazyCells
 from upwell._xarray.guards import only_for_speed
+from upwell._xarray.view_cells import ViewCells
+
+C = TypeVar("C", LazyCells, ViewCells)
 
 
 @functools.cache
@@ -31,19 +34,27 @@ def lazy_data(variable: Variable) -> Any:
 
 
 @dataclass(frozen=True)
-class Layers:
-    cells: LazyCells
+class Layers(Generic[C]):
+    cells: C
     key: Key  # What loading would ask of the cells.
     decoders: Sequence[Any]  # What is done to each cell, in order. None is a layer unknown to us.
 
-    @classmethod
+    @staticmethod
+    def of(data: Any) -> "Layers[LazyCells] | None":
+        """None unless `data` is still in a cluster, as one array."""
+        return Layers._around(data, LazyCells)
+
+    @staticmethod
+    def of_view(data: Any) -> "Layers[ViewCells] | None":
+        return Layers._around(data, ViewCells)
+
+    @staticmethod
     @only_for_speed
-    def of(cls, data: Any) -> "Layers | None":
-        """None unless `data` is still in a cluster."""
+    def _around(data: Any, kind: Any) -> "Layers[Any] | None":
         cells, decoders, (selecting, wrapping) = data, list[Any](), _kinds()
         while isinstance(cells, indexing.ExplicitlyIndexedNDArrayMixin | wrapping):
             cells = getattr(cells, "array", None)
-        if not isinstance(cells, LazyCells) or isinstance(cells, KeptLabels | BlankedCells):
+        if not isinstance(cells, kind) or isinstance(cells, KeptLabels | BlankedCells):
             return None
         while data.array is not cells:
             if isinstance(data, selecting):  # As loading would, pass it on to the layers below.
@@ -52,7 +63,7 @@ class Layers:
             if not isinstance(data, wrapping):
                 decoders.insert(0, getattr(data, "func", None))
             data = data.array
-        return cls(cells, data.key, decoders)
+        return Layers(cells, data.key, decoders)
 
     @only_for_speed
     def coding(self) -> dict[str, Any] | None:
@@ -87,4 +98,4 @@ def source_of(data: Any) -> Any:
     layers = getattr(getattr(data, "dask", None), "layers", None)
     layer = layers.get(f"original-{data.name}") if layers else None
     source = None if layer is None else next(iter(layer.values()))
-    return source if Layers.of(source) else None
+    return source if Layers.of(source) or Layers.of_view(source) else None

@@ -13,11 +13,13 @@ from upwell import _attributes
 from upwell._array import open_arrays
 from upwell._catalog import Contents
 from upwell._commit import Draft, Promised, check_write_size, commit
-from upwell._growing import append_to_all, declare_steps, runs_holding
+from upwell._growing import Runs, append_to_all, declare_steps, runs_holding
+from upwell._session import Session
 from upwell._xarray.comparing import Plan, Update
 from upwell._xarray.once import Once
-from upwell._xarray.parts import delayed_tickets, is_lazy, tickets_for
+from upwell._xarray.parts import Write, delayed_tickets, is_lazy, tickets_for
 from upwell._xarray.storing import Label
+from upwell._xarray.upserting import overwrite_stored
 from upwell.errors import NotFound, TimedOut
 
 
@@ -40,11 +42,26 @@ def _adopt_calendars(contents: Contents, tree: Mapping[str, xr.Dataset]) -> dict
     return adopted
 
 
-def append(update: Update, repeat_labels: bool) -> range:
+def _add_steps(
+    session: Session, draft: Draft, now: Contents, runs: Runs, cells: dict[str, Any], repeats: bool
+) -> tuple[range, list[Write]]:
+    """Also gives where the lazy cells go, which are left to the caller."""
+    promised = {name: Promised(own.shape) for name, own in cells.items() if is_lazy(own)}
+    steps, infos = (
+        append_to_all(session, draft, now, runs, cells | promised, repeats),
+        now.by_path(),
+    )
+    arrays = open_arrays(session, {name: infos[name] for name in promised})
+    return steps, [(arrays[name], p.box, cells[name]) for name, p in promised.items() if p.box]
+
+
+def append(update: Update, repeat_labels: bool, *, overwrites: bool = False) -> range:
+    """With `overwrites`, steps whose labels are stored already are written again, and not added."""
     session, contents, tree = update.session, update.contents, update.tree
     dim = str(update.append_dim)
     if not any(dim in dataset.dims for dataset in tree.values()):
-        raise ValueError(f"append_dim={dim!r} is none of the dataset's dimensions")
+        option = "upsert" if overwrites else "append_dim"
+        raise ValueError(f"{option}={dim!r} is none of the dataset's dimensions")
     calendars = _adopt_calendars(contents, tree)
     plan = update.plan()
     cells = plan.appended
@@ -70,15 +87,21 @@ def append(update: Update, repeat_labels: bool) -> range:
                     f"{info.spec.name!r} has just been given dates of another calendar"
                 )
         plan.guard(draft)
-        promised = {name: Promised(array.shape) for name, array in lazy.items()}
-        runs = runs_holding(now, dim, plan.appended)
-        steps = append_to_all(session, draft, now, runs, cells | promised, repeat_labels)
+        runs, writes = runs_holding(now, dim, plan.appended), list[Write]()
+        additions: list[tuple[Runs, dict[str, Any]]] = [] if overwrites else [(runs, cells | lazy)]
+        for run in runs if overwrites else ():
+            stored, left = overwrite_stored(session, draft, now, run, cells | lazy)
+            writes += stored
+            additions += [([run], left)] if left else []
+        added = [_add_steps(session, draft, now, *one, repeat_labels) for one in additions]
+        for array, box, own in writes:
+            if not is_lazy(own):
+                draft.write(draft.info(array._native), box, own)
         declare_steps(draft, now, dim, plan.appended)
-        arrays = open_arrays(session, {name: infos[name] for name in lazy})
-        writes = [(arrays[name], p.box, lazy[name]) for name, p in promised.items() if p.box]
+        writes += [write for _, own in added for write in own]
         for ticket in tickets_for(writes):
             draft.edits.add_ticket(ticket)
-        return steps
+        return added[0][0] if added else range(0)
 
     return commit(session, build)
 

@@ -40,6 +40,7 @@ def to_upwell(
     *,
     mode: str | None = None,
     append_dim: str | None = None,
+    upsert: str | None = None,
     region: str | Mapping[str, slice | str] | None = None,
     chunks: Mapping[str, int] | None = None,
     order: str | None = None,
@@ -63,10 +64,27 @@ def to_upwell(
     coordinates that differ. An append refuses an `encoding` that the stored arrays do not have. It
     repeats a label of an axis whose labels are unique only with `repeat_labels`.
 
+    `upsert` names a dimension as `append_dim` does, but overwrites the steps whose labels are
+    stored, and appends only the rest. All are published in one commit. It returns the new indices.
+
     With `compute=False`, dask arrays are left to the returned `Delayed`. A new dataset then appears
     at once, with fill in their place, as a frame for regions. It replaces an old one only once they
     are computed, unless they plainly cannot read it.
     """
+    if upsert is not None:
+        if (
+            append_dim is not None
+            or region is not None
+            or repeat_labels
+            or not (compute and atomic)
+        ):
+            raise ValueError(
+                "upsert= cannot be combined with append_dim=, region=, repeat_labels=, compute= or "
+                "atomic="
+            )
+        if not isinstance(upsert, str):
+            raise TypeError(f"upsert= names a dimension, as in upsert='time', but got {upsert!r}")
+        append_dim = upsert
     if mode == "r+" and append_dim is None and region is None:
         region = {}
     updates = append_dim is not None or region is not None
@@ -79,7 +97,7 @@ def to_upwell(
     if mode not in ((None, "a", "a-", "r+") if updates else (None, "w", "w-", "a")):
         raise ValueError(
             f"mode={mode!r} does not apply: use 'w' to replace a dataset, 'a' to add to it, "
-            "and no mode with append_dim= or region="
+            "and no mode with append_dim=, upsert= or region="
         )
     session, ref = locate(target, credentials)
     name = session.name_of(ref)
@@ -110,7 +128,8 @@ def to_upwell(
             for path, own in encodings.items():
                 check_stored_as_asked(stored, path, tree.get(path, xr.Dataset()), own)
         beside: Beside = "skip" if mode == "a-" else "compare"
-        return append(Update(session, contents, tree, beside, append_dim=append_dim), repeat_labels)
+        update = Update(session, contents, tree, beside, append_dim=append_dim)
+        return append(update, repeat_labels, overwrites=upsert is not None)
     if region is None:
         return add(session, contents, tree, layout, compute=compute)
     plan = Update(session, contents, tree, "compare" if region else "write", region).plan()

@@ -1,0 +1,119 @@
+"""Serves the views of a forecast.
+
+Each published step changes what a view's indices mean, and an address never shows two versions. So
+a view is served from a snapshot: a named one, or one that the server takes and keeps for a while.
+"""
+
+import contextlib
+import functools
+import threading
+import time
+from collections import deque
+from dataclasses import replace
+
+from upwell._catalog import join
+from upwell._serving.addresses import Address
+from upwell._session import Session
+from upwell._views.posing import posing
+from upwell.errors import Dropped, Error, InvalidArgument, NotFound, PermissionDenied
+
+KEPT_S = 3600
+LOOK_PERIOD_S = 10
+MAX_KEPT = 64  # For one caller, by one worker. Past that, its oldest ends.
+MAX_OPEN_VIEWS = 16
+
+_kept: dict[Session, deque[tuple[float, Session]]] = {}
+_lock = threading.Lock()
+
+
+def _release_old() -> None:
+    due = []
+    with _lock:
+        for caller, own in list(_kept.items()):
+            while own and (len(own) > MAX_KEPT or own[0][0] < time.monotonic()):
+                due.append(own.popleft()[1])
+            if not own:
+                del _kept[caller]
+    for frozen in due:
+        with contextlib.suppress(Error):  # It then ends for want of renewal.
+            frozen.leave()
+
+
+def _keep_releasing() -> None:
+    while True:
+        time.sleep(LOOK_PERIOD_S)
+        _release_old()
+
+
+@functools.cache
+def _start_releasing() -> None:
+    threading.Thread(target=_keep_releasing, daemon=True).start()
+
+
+def _take_snapshot(live: Session, group: str) -> str:
+    frozen = live.frozen(0, group, None)
+    with _lock:
+        _kept.setdefault(live, deque()).append((time.monotonic() + KEPT_S, frozen))
+    _start_releasing()
+    _release_old()
+    assert frozen.snapshot
+    return frozen.snapshot.info.name
+
+
+def _group_in(session: Session, address: Address) -> str:
+    """The longest start of its path that names a group. So the nodes judge every request."""
+    path = address.dataset
+    if address.protocol == "dap" and not address.asks_current:
+        path = path.rpartition(".")[0] or path
+    found, name, denial = "", "", None
+    for last in filter(None, path.split("/")):
+        try:
+            if (name := join(name, last)) not in session.list(name, levels=0).groups:
+                if found:
+                    break
+                continue  # It may lie above the snapshot.
+            found = name
+        except PermissionDenied as error:
+            denial = error
+    if not found:
+        raise denial or NotFound(f"there is no group {path!r}")
+    return found
+
+
+@functools.lru_cache(MAX_OPEN_VIEWS)
+def _snapshot(live: Session, name: str) -> Session:
+    return live.at(name)
+
+
+@functools.lru_cache(MAX_OPEN_VIEWS)
+def _opener(frozen: Session, group: str, kind: str) -> tuple[threading.Lock, list[Session]]:
+    """The many requests that follow an opening then wait for one view."""
+    return threading.Lock(), []
+
+
+def _posed(live: Session, address: Address) -> Session:
+    frozen = _snapshot(live, str(address.snapshot))
+    group, kind = _group_in(frozen, address), str(address.view)
+    lock, known = _opener(frozen, group, kind)
+    with lock:
+        known[:] = known or [posing(frozen, group, kind)]
+    return known[0]
+
+
+def showing(live: Session, address: Address) -> tuple[Session, Address]:
+    """A session in which the address's group is its view, and the address with its snapshot."""
+    current = f"/current{replace(address, at=0, life=0, snapshot=None, path='NAME')}"
+    if address.snapshot is None:
+        if not address.asks_current:
+            raise InvalidArgument(f"a view changes with every step; ask {current} for its address")
+        address = replace(address, snapshot=_take_snapshot(live, address.dataset))
+    with contextlib.suppress(NotFound):
+        return _posed(live, address), address
+    try:
+        now = live.at(str(address.snapshot))
+    except NotFound:
+        raise Dropped(f"the snapshot of this address has ended; ask {current} again") from None
+    known = _snapshot(live, str(address.snapshot)).snapshot
+    if now.snapshot and known and now.snapshot.info.version != known.info.version:
+        _snapshot.cache_clear()  # Its name has passed to another.
+    return _posed(live, address), address

@@ -1,0 +1,127 @@
+"""Counts the dates and durations of all parts in one way, whatever units each has."""
+
+import functools
+import warnings
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from datetime import timedelta
+from typing import Any
+
+import cftime
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell._files import times
+from upwell._fills import NOT_A_TIME, has_time_units
+
+Ticks = NDArray[np.int64]
+
+USUAL_CALENDAR = "proleptic_gregorian"
+SECOND_NS = 10**9
+MICROSECOND_NS = 1000
+UNITS = {3600 * SECOND_NS: "hours", SECOND_NS: "seconds", 1000: "microseconds", 1: "nanoseconds"}
+
+
+def _nanoseconds(moment: Any) -> int:
+    """Since 1970, or of a duration. Python's integers hold any of them."""
+    if isinstance(moment, np.datetime64 | np.timedelta64):
+        unit, count = np.datetime_data(moment.dtype)
+        tick = np.array(count, f"m8[{unit}]").astype("m8[ns]")
+        return int(moment.astype(np.int64)) * int(tick.astype(np.int64))
+    since = cftime.date2num(moment, "microseconds since 1970-01-01", moment.calendar)
+    return int(since) * MICROSECOND_NS
+
+
+@dataclass(frozen=True)
+class Clock:
+    origin_ns: int
+    unit_ns: int
+    calendar: str | None  # None for durations.
+
+    @classmethod
+    def of(cls, attrs: Mapping[str, Any], dtype: np.dtype[Any]) -> "Clock | None":
+        """None unless the cells are dates or durations."""
+        if dtype.kind in "Mm":
+            unit_ns = _nanoseconds(dtype.type(1, _unit_of(dtype)))
+            return cls(0, unit_ns, USUAL_CALENDAR if dtype.kind == "M" else None)
+        if dtype.kind not in "iuf" or not (has_time_units(attrs) or times.duration_units(attrs)):
+            return None
+        return _counting(str(attrs["units"]), str(attrs.get("calendar", "standard")).lower())
+
+    @property
+    def tick_ns(self) -> int:
+        """One that is fine enough for it. Nanoseconds reach only 292 years either way."""
+        is_fine = self.origin_ns % MICROSECOND_NS or self.unit_ns % MICROSECOND_NS
+        return 1 if is_fine else MICROSECOND_NS
+
+    def ticks(self, counts: NDArray[Any], missing: Any, tick_ns: int) -> Ticks:
+        """A float that is as near to a whole second as its type can come is that second. Or one
+        time would be two, once two cycles had counted it from their own days."""
+        counts = _regular(counts).view(np.int64) if counts.dtype.kind in "Mm" else counts
+        missing = missing | ~np.isfinite(counts) | (counts == NOT_A_TIME)
+        counts, unit = np.where(missing, 0, counts), self.unit_ns // tick_ns
+        ends = [self.origin_ns // tick_ns + int(n) * unit for n in _ends(counts[~missing])]
+        if not all(abs(end) < 2**63 - unit for end in ends):
+            raise ValueError("some times lie too far from 1970 to be counted with the others")
+        ticks = counts.astype(np.int64) * unit + self.origin_ns // tick_ns
+        if counts.dtype.kind == "f":
+            ticks += np.rint(np.modf(counts.astype(float))[0] * unit).astype(np.int64)
+            second = SECOND_NS // tick_ns
+            whole = (ticks + second // 2) // second * second
+            slack = np.spacing(np.abs(counts)).astype(float) * unit
+            ticks = np.where(np.abs(whole - ticks) <= slack, whole, ticks)
+        return np.where(missing, NOT_A_TIME, ticks)
+
+
+def _ends(counts: NDArray[Any]) -> tuple[Any, ...]:
+    return (counts.min(), counts.max()) if counts.size else ()
+
+
+def _unit_of(dtype: np.dtype[Any]) -> str:
+    """Years and months differ in length."""
+    unit = np.datetime_data(dtype)[0]
+    return "D" if unit in ("Y", "M") else unit
+
+
+def _regular(cells: NDArray[Any]) -> NDArray[Any]:
+    return cells.astype(f"{cells.dtype.kind}8[{_unit_of(cells.dtype)}]", copy=False)
+
+
+@functools.lru_cache(4096)
+def _counting(units: str, calendar: str) -> Clock | None:
+    attrs = {"units": units, "calendar": calendar}
+    try:
+        zero, one = map(_nanoseconds, times.decode(attrs, np.arange(2), use_cftime=False))
+    except (ValueError, OverflowError):  # Such as months, in most calendars.
+        return None
+    if not has_time_units(attrs):
+        return Clock(0, one, None)
+    name = cftime.datetime(1970, 1, 1, calendar=calendar).calendar
+    return Clock(zero, one - zero, USUAL_CALENDAR if name == "standard" else name)
+
+
+def date_of_cycle(order: Sequence[int], calendar: str, tick_ns: int) -> int:
+    """`order` is as in `CycleInfo`. Raises ValueError if the calendar has no such date."""
+    year, month, day, day_of_year, hours, minutes, seconds, _ = order
+    with warnings.catch_warnings(action="ignore"):
+        date = cftime.datetime(year, month or 1, day or 1, calendar=calendar)
+        date += timedelta(max(day_of_year - 1, 0), hours=hours, minutes=minutes, seconds=seconds)
+        return _nanoseconds(date) // tick_ns
+
+
+def longest_unit_ns(ticks: Ticks, tick_ns: int) -> int:
+    known = ticks[ticks != NOT_A_TIME]
+    return next(unit for unit in UNITS if not (known % (unit // tick_ns)).any())
+
+
+def in_unit(ticks: Ticks, tick_ns: int, unit_ns: int) -> Ticks:
+    counts, rest = np.divmod(ticks, unit_ns // tick_ns)
+    if (rest.astype(bool) & (known := ticks != NOT_A_TIME)).any():
+        raise ValueError(f"some times are no whole {UNITS[unit_ns]}, though those of the steps are")
+    return np.where(known, counts, NOT_A_TIME)
+
+
+def attrs_for(unit_ns: int, calendar: str | None) -> dict[str, Any]:
+    if calendar is None:
+        return {"units": UNITS[unit_ns], "dtype": "timedelta64[ns]"}
+    return {"units": f"{UNITS[unit_ns]} since 1970-01-01", "calendar": calendar}

@@ -1,0 +1,210 @@
+"""Gives one type and one meaning to the cells of a variable that each part stores its own way."""
+
+import functools
+from collections.abc import Callable, Hashable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell import _attributes, _native
+from upwell._casting import cast_exactly
+from upwell._files import packing
+from upwell._fills import NOT_A_TIME, cf_attrs, counts_time, markers
+from upwell._views import clocks
+from upwell._views.clocks import Clock
+from upwell._views.parts import LEAVE_OUT, Field
+from upwell.errors import InvalidArgument
+
+_MEANING = ("_FillValue", "missing_value", "_Unsigned", "units", "calendar", "dtype", "_Encoding")
+_KEYS = (*packing.FACTORS, *_MEANING)
+_NOTE = "upwell:attributes"  # Only a hand-made array lacks it.
+_FLAGS = ("flag_values", "flag_masks", "flag_meanings")
+
+
+@dataclass(frozen=True)
+class Coding:
+    """All that tells what one array's cells mean."""
+
+    dtype: str
+    fill: bytes
+    is_hand_made: bool
+    texts: tuple[str | None, ...]  # The stored attributes of `_KEYS`.
+
+    @classmethod
+    def of(cls, field: Field) -> "Coding":
+        known: Coding | None = field.coding
+        if known is None:
+            texts, is_hand_made = (
+                tuple(map(field.attributes.get, _KEYS)),
+                _NOTE not in field.attributes,
+            )
+            field.coding = known = _coding(field.dtype, field.fill, is_hand_made, texts)
+        return known
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _coding, (self.dtype, self.fill, self.is_hand_made, self.texts)
+
+    def _stored(self, keys: Iterable[str]) -> dict[str, str]:
+        return {key: text for key, text in zip(keys, self.texts, strict=False) if text is not None}
+
+    @functools.cached_property
+    def attrs(self) -> dict[str, Any]:
+        spec = _native.ArraySpec()
+        spec.dtype, spec.fill_value = self.dtype, self.fill
+        spec.attributes = self._stored(_KEYS) | ({} if self.is_hand_made else {_NOTE: "[]"})
+        return cf_attrs(spec)
+
+    @functools.cached_property
+    def cell_bytes(self) -> int:
+        return np.dtype(self.dtype).itemsize
+
+    @property
+    def family(self) -> Hashable:
+        """Equal for those that differ only in the values of their factors."""
+        factors = _attributes.decode(self._stored(packing.FACTORS))
+        kinds = [(key, type(f), getattr(f, "dtype", None)) for key, f in factors.items()]
+        return self.dtype, self.fill, self.is_hand_made, *kinds, self.texts[len(packing.FACTORS) :]
+
+    @functools.cached_property
+    def clock(self) -> Clock | None:
+        return Clock.of(self.attrs, np.dtype(self.dtype))
+
+    @property
+    def holds_times(self) -> bool:
+        """Numbers whose units are seconds, as a wave's period has, stay numbers."""
+        return (counts_time(self.attrs) or np.dtype(self.dtype).kind in "Mm") and bool(self.clock)
+
+    @property
+    def meaning(self) -> str:
+        if self.holds_times and self.clock:
+            calendar = self.clock.calendar
+            return f"dates of the calendar {calendar!r}" if calendar else "durations"
+        if (kind := np.dtype(self.dtype).kind) in "SU":
+            encoding = self.attrs.get("_Encoding")
+            return "text" if kind == "U" else f"text in {encoding}" if encoding else "bytes"
+        units = " ".join(str(self.attrs.get("units", "")).split())
+        calendar = (
+            f" of the calendar {self.attrs['calendar']!r}" if "calendar" in self.attrs else ""
+        )
+        return f"the units {units!r}{calendar}" if units else "no units"
+
+    def missing_cell(self) -> Any:
+        """One that readers take for "no value", or None."""
+        dtype = np.dtype(self.dtype)
+        if (declared := markers(self.attrs, dtype)).size:
+            return declared[0]
+        blank = {"f": np.nan, "c": np.nan, "M": "NaT", "m": "NaT", "S": b"", "U": ""}
+        return np.array(blank[dtype.kind], dtype)[()] if dtype.kind in blank else None
+
+    def ticks(self, cells: NDArray[Any], tick_ns: int) -> clocks.Ticks:
+        assert self.clock
+        missing = np.isin(cells, markers(self.attrs, cells.dtype))
+        scaling = {key: self.attrs[key] for key in packing.SCALING if key in self.attrs}
+        return self.clock.ticks(packing.unpacked(scaling, cells), missing, tick_ns)
+
+    def values(self, cells: NDArray[Any]) -> NDArray[Any]:
+        if cells.dtype.kind not in "SU":
+            return packing.unpacked(self.attrs, cells)
+        return np.where(np.isin(cells, markers(self.attrs, cells.dtype)), cells.dtype.type(), cells)
+
+
+@functools.lru_cache(1024)
+def _coding(*fields: Any) -> Coding:
+    """Equal ones then share what they have worked out."""
+    return Coding(*fields)
+
+
+@dataclass(frozen=True)
+class Form:
+    """How a view holds a variable's cells."""
+
+    name: str
+    dtype: np.dtype[Any]
+    attrs: dict[str, Any]
+    missing: Any  # None if no cell can be.
+    is_as_stored: bool = False
+    unit_ns: int = 0  # Of times that are counted anew.
+
+    def convert(self, coding: Coding, cells: NDArray[Any]) -> NDArray[Any]:
+        if self.is_as_stored:
+            return cells
+        if self.unit_ns:
+            tick_ns = min(self.unit_ns, clocks.MICROSECOND_NS)
+            return clocks.in_unit(coding.ticks(cells, tick_ns), tick_ns, self.unit_ns)
+        values = coding.values(cells)
+        if values.dtype.kind in "iu" and values.itemsize == 8:
+            return cast_exactly(values, self.dtype, self.name)
+        return values.astype(self.dtype, copy=False)
+
+
+def check_same(fields: Iterable[Field], describe: Callable[[Field], str]) -> None:
+    """Refuses fields that `describe` tells apart, and names two of them."""
+    kinds = {describe(field): field for field in fields}
+    if len(kinds) > 1:
+        (one, first), (other, second), *_ = kinds.items()
+        raise InvalidArgument(
+            f"{first.name!r} has {one}, but {second.name!r} has {other}; {LEAVE_OUT}"
+        )
+
+
+def _agreed_attrs(fields: Sequence[Field]) -> dict[str, Any]:
+    """Those of the last, except for any that another contradicts."""
+    last = fields[-1].attributes
+    others = [field for field in fields if field.attributes != last]
+    spec = fields[-1].info.spec
+    must_agree = [*_attributes.decode(last)] if "grid_mapping_name" in last else _FLAGS
+    attrs = cf_attrs(spec) | Coding.of(fields[-1]).attrs
+    for key, text in last.items():
+        if other := next((f for f in others if f.attributes.get(key, text) != text), None):
+            if key in must_agree:
+                check_same([other, fields[-1]], lambda f, key=key: f"the {key} {f.text(key)}")  # type: ignore[misc]
+            elif key not in ("units", "coordinates"):
+                attrs.pop(key, None)
+    return attrs
+
+
+def _without_packing(attrs: dict[str, Any], codings: Iterable[Coding]) -> dict[str, Any]:
+    in_counts = {
+        key
+        for coding in codings
+        if coding.attrs.keys() & packing.SCALING or coding.holds_times
+        for key in packing.LIMITS
+        if packing.in_counts(attrs | coding.attrs, key, np.dtype(coding.dtype))
+    }
+    return {k: v for k, v in attrs.items() if k not in (*packing.PACKING, *in_counts, "dtype")}
+
+
+def _for_times(name: str, attrs: dict[str, Any], kinds: list[Coding], unit_ns: int) -> Form:
+    found = [coding.clock for coding in kinds if coding.clock]
+    finest = min(clock.tick_ns for clock in found)
+    are_whole = all(
+        np.dtype(coding.dtype).kind != "f" and not coding.attrs.keys() & packing.FACTORS
+        for coding in kinds
+    ) and not any(ns % clocks.SECOND_NS for c in found for ns in (c.origin_ns, c.unit_ns))
+    if finest > 1:
+        finest = unit_ns or (clocks.SECOND_NS if are_whole else finest)
+    attrs |= clocks.attrs_for(finest, found[0].calendar) | {"_FillValue": NOT_A_TIME}
+    return Form(name, np.dtype(np.int64), attrs, NOT_A_TIME, unit_ns=finest)
+
+
+def common_form(name: str, fields: Sequence[Field], *, has_gaps: bool, unit_ns: int = 0) -> Form:
+    """As the cells are stored, if all are stored alike and can mark any gaps. `unit_ns` is the unit
+    that times are to have."""
+    distinct = {id(coding := Coding.of(field)): (coding, field) for field in fields}
+    families = {coding.family: (coding, field) for coding, field in distinct.values()}
+    check_same((field for _, field in families.values()), lambda field: Coding.of(field).meaning)
+    attrs, last = _agreed_attrs(fields), Coding.of(fields[-1])
+    kinds, missing = [coding for coding, _ in families.values()], last.missing_cell()
+    are_alike = all(coding == last for coding, _ in distinct.values())
+    if are_alike and not (has_gaps and missing is None) and not (unit_ns and last.holds_times):
+        return Form(name, np.dtype(last.dtype), attrs, missing, is_as_stored=True)
+    attrs = _without_packing(attrs, kinds)
+    if last.holds_times:
+        return _for_times(name, attrs, kinds, unit_ns)
+    dtype = np.result_type(*{c.values(np.empty(0, c.dtype)).dtype for c in kinds})
+    if dtype.kind in "SU":
+        return Form(name, dtype, attrs, dtype.type())
+    dtype = np.result_type(dtype, np.float32) if has_gaps else dtype
+    return Form(name, dtype, attrs, dtype.type(np.nan) if dtype.kind in "fc" else None)

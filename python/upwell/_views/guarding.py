@@ -1,0 +1,62 @@
+"""Keeps an open view from giving a step that has since been withdrawn, or has got another time."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from upwell._array import Array
+from upwell._session import Session
+from upwell._steps import stale_steps, steps_in
+from upwell.errors import Dropped
+
+
+class Opened(NamedTuple):
+    """A part's steps as they were when the view was opened."""
+
+    leader: int
+    restarts: int  # The leader's.
+    label: int  # Zero if it has none.
+    times: bytes
+
+
+@dataclass
+class Guard:
+    """For one variable. Its lists have an entry for each part."""
+
+    session: Session
+    runs: list[Opened | None]
+    arrays: list[int]
+    # Of each array, or -1 if it is ordered by another dimension, and so hears of no restart.
+    restarts: list[int]
+    # For a part that has restarted: its restarts when it was last looked at, and the steps it lost.
+    _seen: dict[int, tuple[int, set[int]]] = field(default_factory=dict)
+
+    def holds(self, part: int, steps: range, restarts: int) -> bool:
+        """Whether cells that were just read may be used. If not, they may have been read while
+        they were withdrawn, and must be read again. `restarts` is at least the array's by then."""
+        if restarts == (opened := self.restarts[part]) or not (run := self.runs[part]):
+            return True
+        if is_deaf := opened < 0:
+            opened, restarts = run.restarts, self.session.open_array(run.leader).info().restarts
+        seen, lost = self._seen.get(part, (opened, set()))
+        if restarts == seen and lost.isdisjoint(steps):
+            return True
+        own = self.session.open_array(self.arrays[part]).info()
+        leader = self.session.open_array(run.leader).info()
+        lost = {*steps_in(leader.withdrawn), *self._relabelled(run)}
+        if not is_deaf:
+            lost.update(stale_steps(own) if own.late else steps_in(own.withdrawn))
+        self._seen[part] = (leader if is_deaf else own).restarts, lost
+        if lost.isdisjoint(steps):
+            return False
+        raise Dropped(
+            f"a step of {own.spec.name!r} was withdrawn after this view was opened; open it again"
+        )
+
+    def _relabelled(self, run: Opened) -> list[int]:
+        if not run.label:
+            return []
+        label = Array(self.session, self.session.open_array(run.label))
+        before = np.frombuffer(run.times, f"V{label.dtype.itemsize}")
+        return [*map(int, np.flatnonzero(label[: len(before)].view(before.dtype) != before))]

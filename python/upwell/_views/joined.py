@@ -1,0 +1,256 @@
+"""One variable of a view: finds a selection's cells in the parts' arrays, and reads them as one."""
+
+import contextlib
+import itertools
+import math
+import os
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field, fields
+from typing import Any, NamedTuple, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell import _native
+from upwell._indexing import Grid, Plan, plan_outer, plan_points
+from upwell._keys import Indices
+from upwell._views.ahead import Ahead
+from upwell._views.codings import Coding, Form
+from upwell._views.guarding import Guard
+from upwell._views.source import Source
+from upwell._views.sweeps import Taken
+from upwell.errors import NotFound
+
+
+@dataclass(frozen=True)
+class Places:
+    """Which part, and which of its steps, each index of a view stands for. Parts are numbered by
+    cycle, and then by member."""
+
+    members: int  # In each cycle.
+    outer: dict[str, int]  # The dimensions that come before the stored ones.
+    # For each index along the steps, its cycle. Only if the view has no dimension for those.
+    chosen: Indices | None = None
+    # For each part its row, which has its step at each index along the steps, or -1.
+    rows: Indices | None = None
+    table: Indices | None = None
+
+    def find(self, outer: Sequence[Any], along: Any) -> tuple[Indices, Indices]:
+        """The parts and the steps at all combinations of these indices."""
+        lists = [np.asarray(own, np.int64) for own in (*outer, along) if own is not None]
+        mesh = dict(zip([*self.outer, ""], np.ix_(*lists), strict=False))
+        cycles = mesh.get("init", 0) if self.chosen is None else self.chosen[mesh[""]]
+        zeros = np.zeros([*map(len, lists)], np.int64)
+        parts = zeros + cycles * self.members + mesh.get("member", 0)
+        if self.rows is None or self.table is None:
+            return parts, zeros
+        return parts, zeros + self.table[self.rows[parts], mesh[""]]
+
+
+class Check(Protocol):
+    def __call__(self, parts: list[int], taken: dict[str, Any], points: list[str]) -> None:
+        """Raises unless those parts may be shown together at these indices of the dimensions."""
+
+
+class Piece(NamedTuple):
+    part: int
+    steps: range
+
+
+class _Read(NamedTuple):
+    pieces: list[Piece]
+    plans: dict[int, Plan]  # By the number of steps.
+    order: Indices  # For each place, its number among the pieces' steps, or -1.
+    native: _native.JointPlan | None
+
+
+def as_key(indices: range | tuple[int, ...]) -> Any:
+    if isinstance(indices, range):
+        return slice(indices.start, indices.stop, indices.step)
+    return np.array(indices, np.int64)
+
+
+def _shape(taken: Taken, points: tuple[int, ...]) -> list[int]:
+    return [1 if axis in points[1:] else len(own) for axis, own in enumerate(taken)]
+
+
+def _pieces(parts: Indices, steps: Indices) -> list[Piece]:
+    """Joins the steps of a part that follow each other at one stride."""
+    gaps, is_same = np.diff(steps), np.diff(parts) == 0
+    stride = int(rising.min()) if (rising := gaps[is_same & (gaps > 0)]).size else 1
+    starts = np.flatnonzero(np.append(True, ~is_same | (gaps != stride))[: len(parts)])
+    lasts = np.append(starts[1:], len(parts))[: len(starts)] - 1
+    spans = zip(parts[starts].tolist(), steps[starts].tolist(), steps[lasts].tolist(), strict=True)
+    return [Piece(part, range(first, last + 1, stride)) for part, first, last in spans]
+
+
+@dataclass(eq=False)
+class Joined:
+    """Its lists have an entry for each part. It is thread-safe, and pickles."""
+
+    source: Source
+    form: Form
+    dims: tuple[str, ...]
+    shape: tuple[int, ...]
+    chunks: tuple[int, ...]
+    places: Places
+    along: int | None  # The dimension of its steps. Its arrays lack that if `places` has no rows.
+    arrays: list[int]  # Zero where a part lacks it.
+    codings: list[Coding]
+    groups: list[str]
+    hidden: dict[int, list[int]] = field(default_factory=dict)  # Steps that only it lacks, by part.
+    guard: Guard | None = None
+    checks: list[Check] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self._has_array = np.array(self.arrays, np.uint64) != 0
+        self._first = len(self.places.outer)
+        self.placing = [*range(self._first), *([] if self.along is None else [self.along])]
+        self.inner = [axis for axis in range(len(self.dims)) if axis not in self.placing]
+        self._has_steps = self.places.rows is not None
+        # The dimensions that its arrays have.
+        self.stored = [*range(self._first, len(self.dims))] if self._has_steps else self.inner
+        self._ahead, self._readers = Ahead[_Read](self.shape), list[None]()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Joined, tuple(getattr(self, own.name) for own in fields(self))
+
+    def locate(self, taken: Taken) -> tuple[list[Piece], Indices]:
+        """What is to be read of which parts. Also gives, along the `placing` dimensions, the number
+        of each place among the pieces' steps, or -1 where the view has no cells."""
+        along = None if self.along is None else taken[self.along]
+        parts, steps = self.places.find(taken[: self._first], along)
+        order = np.full(np.shape(parts), -1)
+        parts, steps = np.ravel(parts), np.ravel(steps)
+        there = (steps >= 0) & self._has_array[parts]
+        for part in self.hidden.keys() & parts.tolist() if self.hidden else ():
+            there[parts == part] &= ~np.isin(steps[parts == part], self.hidden[part])
+        parts, steps = parts[there], steps[there]
+        numbers = np.arange(len(parts))
+        if self.along is not None and not self._has_steps:  # Many times show one cycle's cells.
+            parts, numbers = np.unique(parts, return_inverse=True)
+        order.reshape(-1)[there] = numbers
+        return _pieces(parts, steps[: len(parts)]), order
+
+    def _plan(self, taken: Taken, points: tuple[int, ...], count: int) -> Plan:
+        """For a piece of so many steps, if they were the first."""
+        key = [slice(count) if a == self.along else as_key(taken[a]) for a in self.stored]
+        shape = tuple(count if a == self.along else self.shape[a] for a in self.stored)
+        grid = Grid(shape, self.form.dtype.itemsize, [self.chunks[a] for a in self.stored])
+        return (plan_points if points else plan_outer)((*key, ...), grid)
+
+    def _prepare(self, taken: Taken, points: tuple[int, ...]) -> _Read:
+        pieces, order = self.locate(taken)
+        counts = [len(piece.steps) for piece in pieces]
+        plans = {count: self._plan(taken, points, count) for count in set(counts)}
+        if not pieces:
+            return _Read(pieces, plans, order, None)
+        boxes = np.concatenate([plans[count].boxes for count in counts])
+        lengths = [len(plans[count].boxes) for count in counts]
+        if self.along is not None and self._has_steps:
+            spans = [(s.start, s.stop, s.step if len(s) > 1 else 1) for _, s in pieces]
+            boxes[:, self.along - self._first] = np.repeat(spans, lengths, axis=0)
+        cells = {count: math.prod(plan.buffer_shape) for count, plan in plans.items()}
+        sizes = [cells[len(steps)] * self.codings[part].cell_bytes for part, steps in pieces]
+        arrays = [self.arrays[piece.part] for piece in pieces]
+        return _Read(pieces, plans, order, self.source.reader.plan(arrays, boxes, lengths, sizes))
+
+    def _blocks(self, read: _Read, data: Any, points: tuple[int, ...]) -> Iterator[NDArray[Any]]:
+        """The pieces' cells in the view's form. A block has steps first, then any points."""
+        offset, rest = 0, [axis for axis in self.stored if axis not in points]
+        axis = rest.index(self.along) + bool(points) if self.along in rest else None
+        alike = itertools.groupby(read.pieces, lambda p: (self.codings[p.part], len(p.steps)))
+        for (coding, count), pieces in alike:
+            plan = read.plans[count]
+            shape = (len([*pieces]), *plan.buffer_shape)
+            cells: NDArray[Any] = np.ndarray(shape, coding.dtype, data, offset)
+            offset += cells.nbytes
+            if plan.key.lists:
+                cells = np.stack([plan.result(buffer) for buffer in cells])
+            if axis is not None:
+                cells = np.moveaxis(cells, 1 + axis, 1)
+                cells = cells.reshape(-1, *cells.shape[2:])
+            yield self.form.convert(coding, cells)
+
+    @contextlib.contextmanager
+    def naming_what_has_gone(self, pieces: list[Piece]) -> Iterator[None]:
+        try:
+            yield
+        except NotFound:
+            session = self.source.session
+            for part, _ in pieces if session.snapshot is None else ():
+                try:
+                    session.open_array(self.arrays[part])
+                except NotFound:
+                    raise NotFound(
+                        f"{self.form.name!r} of {self.groups[part]!r} has expired, or was deleted "
+                        "or replaced, after this view was opened; open it again"
+                    ) from None
+            raise
+
+    def check(self, pieces: list[Piece], taken: Taken, points: tuple[int, ...] = ()) -> None:
+        for check in self.checks:
+            by_dim = dict(zip(self.dims, taken, strict=True))
+            check(sorted({p.part for p in pieces}), by_dim, [self.dims[a] for a in points])
+
+    def _finish(self, read: _Read, taken: Taken, points: tuple[int, ...]) -> Any:
+        """The pieces' bytes."""
+        while read.native is not None:
+            with self.naming_what_has_gone(read.pieces):
+                self.check(read.pieces, taken, points)
+                data, restarts = self.source.reader.finish(read.native)
+                pairs, guard = zip(read.pieces, restarts, strict=True), self.guard
+                if not guard or False not in [guard.holds(*piece, n) for piece, n in pairs]:
+                    return data
+            read = self._prepare(taken, points)
+        return None
+
+    def _fetch_ahead(self, taken: Taken, points: tuple[int, ...]) -> _Read | None:
+        read = self._prepare(taken, points)
+        return read if read.native is None or self.source.reader.fetch_ahead(read.native) else None
+
+    def _ahead_here(self) -> Ahead[_Read]:
+        if self._ahead.process != os.getpid():
+            self._ahead, self._readers = Ahead(self.shape), []
+        return self._ahead
+
+    def declare(self, taken: Taken, points: tuple[int, ...]) -> None:
+        """Has a read that is known to come fetched in good time, until it is made or withdrawn."""
+        if size_bytes := math.prod(_shape(taken, points)) * self.form.dtype.itemsize:
+            self._ahead_here().declare((taken, points), size_bytes, self._fetch_ahead)
+
+    def withdraw(self, taken: Taken, points: tuple[int, ...]) -> None:
+        self._ahead_here().take((taken, points))
+
+    def read(self, taken: Taken, points: tuple[int, ...] = ()) -> NDArray[Any]:
+        """Each dimension is selected by itself, but for `points`, some of the `inner` ones, whose
+        indices go together. The result has the points along the first of them, and one index along
+        the others. All cells are of one version."""
+        if not all(shape := _shape(taken, points)):
+            return np.empty(shape, self.form.dtype)
+        ahead, size_bytes = self._ahead_here(), math.prod(shape) * self.form.dtype.itemsize
+        (readers := self._readers).append(None)
+        try:
+            read = ahead.take((taken, points)) or self._prepare(taken, points)
+            data = self._finish(read, taken, points)
+            ahead.go_on((taken, points), size_bytes, self._fetch_ahead, len(readers) == 1)
+        finally:
+            readers.pop()
+        inner = [*points, *(axis for axis in self.inner if axis not in points)]
+        cells = self._placed(self._blocks(read, data, points), read, [shape[a] for a in inner])
+        return cells.transpose(np.argsort([*self.placing, *inner]))
+
+    def _placed(self, blocks: Iterator[Any], read: _Read, inner: list[int]) -> NDArray[Any]:
+        order = read.order.ravel()
+        places = np.flatnonzero(order >= 0)
+        if (order[places] != np.arange(len(places))).any():
+            blocks = iter([np.concatenate([*blocks])[order[places]]])
+        first = next(blocks, np.empty((0, *inner), self.form.dtype))
+        if len(first) == len(order):
+            return np.asarray(first).reshape((*read.order.shape, *inner))
+        cells, done = np.empty((len(order), *inner), self.form.dtype), 0
+        if len(places) < len(order):
+            cells[order < 0] = self.form.missing
+        for block in itertools.chain([first], blocks):
+            cells[places[done : (done := done + len(block))]] = block.reshape(len(block), *inner)
+        return cells.reshape((*read.order.shape, *inner))

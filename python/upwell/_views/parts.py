@@ -1,0 +1,211 @@
+"""Finds a forecast's cycles and members in one listing, and the steps that each has published."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+from upwell import _attributes, _native
+from upwell._catalog import Contents
+from upwell._session import Session
+from upwell._steps import steps_in
+from upwell.errors import InvalidArgument, NotFound
+
+Names = str | Iterable[str] | slice | None
+
+
+class Field:
+    """One stored array. It keeps what is slow to ask of its `info` again and again."""
+
+    __slots__ = ("attributes", "coding", "dims", "dtype", "fill", "id", "info", "shape")
+
+    def __init__(self, info: _native.ArrayInfo) -> None:
+        spec = info.spec
+        self.info, self.id, self.attributes = info, info.id, spec.attributes
+        self.coding: Any = None  # For `Coding.of` to keep.
+        self.dtype, self.fill = spec.dtype, spec.fill_value
+        self.dims: tuple[str, ...] = () if spec.scalar else tuple(spec.dims)
+        self.shape = tuple(spec.shape) if self.dims else ()
+
+    @property
+    def name(self) -> str:
+        return self.info.spec.name
+
+    def text(self, key: str) -> str | None:
+        stored = self.attributes.get(key)
+        return None if stored is None else str(_attributes.decode({key: stored})[key])
+
+
+@dataclass(eq=False)
+class Part:
+    """A cycle, a member, or the group that holds the cycles."""
+
+    group: Contents
+    fields: dict[str, Field]
+    above: "Part | None"
+    # The rest is only for one that has variables along the steps.
+    published: list[int] = field(default_factory=list)
+    leader: Field | None = None  # One of the arrays that decide that.
+    step_labels: set[str] = field(default_factory=set)
+
+    @classmethod
+    def of(cls, group: Contents, above: "Part | None", inner: str = "") -> "Part":
+        part = cls(group, {name: Field(info) for name, info in group.arrays.items()}, above)
+        if not inner:
+            return part
+        first, _, rest = inner.partition("/")
+        return cls.of(group.groups.get(first, Contents(group.name, {}, {}, {})), part, rest)
+
+    def find(self, name: str) -> Field | None:
+        """Its own array of that name, or else the nearest above it."""
+        return self.fields.get(name) or (self.above.find(name) if self.above else None)
+
+    def find_steps(self, dim: str) -> None:
+        along = {name: own for name, own in self.fields.items() if dim in own.dims}
+        if not along:
+            return
+        # Its members go at their own pace.
+        has_members = bool(self.group.groups) and declares_members(self.group)
+        listing = (replace(self.group, groups={}) if has_members else self.group).listing()
+        labels = _native.labels_of(listing, dim)
+        self.step_labels = {name for name, own in along.items() if own.id in labels}
+        variables = [own for name, own in along.items() if name not in self.step_labels]
+        variables.sort(key=lambda own: own.info.late)
+        self.leader = next((own for own in variables if own.info.spec.order == dim), None)
+        if variables and not self.leader and dim in along:
+            self.leader = along[dim]
+        if self.leader:
+            self.published = steps_in(_native.GroupSteps.along(listing, dim).published)
+
+
+def declares_members(group: Contents) -> bool:
+    declared = _native.declarations_in(group.attributes)
+    return bool(declared.members or declared.cycle_members)
+
+
+@dataclass
+class Cycle:
+    name: str
+    order: Sequence[int]  # As in `CycleInfo`.
+    part: Part
+    members: dict[str, Part]
+    counted: list[Part] = field(default_factory=list)  # Of these members, it awaits `count`.
+    count: int = 0
+
+    def runs(self) -> list[Part]:
+        return [part for part in (self.part, *self.members.values()) if part.leader]
+
+    def lacks_members(self) -> bool:
+        return sum(part.leader is not None for part in self.counted) < self.count
+
+
+def _chosen(names: list[str], wanted: Names, what: str, group: str) -> list[str]:
+    if wanted is None or isinstance(wanted, slice):
+        wanted = names[wanted or slice(None)]
+    taken = {wanted} if isinstance(wanted, str) else set(wanted)
+    if unknown := taken - set(names):
+        raise NotFound(f"{group!r} has no {what} {min(map(repr, unknown))}")
+    return [name for name in names if name in taken]
+
+
+@dataclass
+class Forecast:
+    """An ensemble counts as one cycle, with no `top` above it."""
+
+    root: Contents
+    top: Part | None
+    cycles: list[Cycle]  # Oldest first.
+    members: list[str]
+    is_counted: bool  # Whether the names of its cycles hold a counter, and no date.
+    dim: str = "time"
+
+    @classmethod
+    def fetch(
+        cls, session: Session, name: str, cycles: Names, members: Names, inner: str
+    ) -> "Forecast":
+        listing = session.list(name, missing_ok=False)
+        root, inner = Contents.of(listing), inner.strip("/")
+        groups = {group.name: group for _, group in root.walk()}
+        if rule := _native.declarations_in(root.attributes).cycles:
+            orders = {cycle.name: cycle.order for cycle in _native.cycles_of(listing)}
+            static = {last: info for last, info in root.arrays.items() if last not in orders}
+            top = Part.of(replace(root, arrays=static), None)
+            held = {n: _cycle(root, n) for n in _chosen([*orders], cycles, "cycle", root.name)}
+        elif declares_members(root) and cycles is None:
+            top, held, orders = None, {"": root}, {"": []}
+        else:
+            lack = "no cycles" if cycles is not None else "neither cycles nor members"
+            raise InvalidArgument(
+                f"{root.name!r} has declared {lack}, so it has no such view; say which groups they "
+                "are with set_cycles or set_members"
+            )
+        declared = _native.members_of_each(listing, [group.name for group in held.values()])
+        paths = [
+            {whole[len(group.name) + 1 :]: whole for whole in own}
+            for group, (own, _) in zip(held.values(), declared, strict=True)
+        ]
+        names = sorted({path for own in paths for path in own})
+        names = _chosen(names, members, "member", root.name)
+        found = cls(
+            root, top, [], names, rule is not None and "%n" in rule.format.replace("%%", "")
+        )
+        for (last, group), own, (_, counted) in zip(held.items(), paths, declared, strict=True):
+            part = Part.of(group, top, inner)
+            parts = {path: Part.of(groups[own[path]], part, inner) for path in names if path in own}
+            found.cycles.append(cycle := Cycle(last, orders[last], part, parts))
+            if members is None:
+                cycle.counted = [parts[whole[len(group.name) + 1 :]] for whole in counted]
+                cycle.count = _native.declarations_in(group.attributes).cycle_member_count
+        found.dim = found._steps_dim()
+        for part in found.parts():
+            part.find_steps(found.dim)
+        return found
+
+    def parts(self) -> list[Part]:
+        return [part for cycle in self.cycles for part in (cycle.part, *cycle.members.values())]
+
+    def check_has_view(self, kind: str) -> None:
+        if kind == "best" and not self.top:
+            raise InvalidArgument(
+                f"{self.root.name!r} has members but no cycles to choose from; use view='cube', or "
+                "declare its cycles with set_cycles"
+            )
+        parts = self.parts()
+        if any(part.leader for part in parts):
+            return
+        known = {part.group.name for part in parts}
+        for part in parts:
+            for path, group in part.group.walk() if not declares_members(part.group) else ():
+                if group.name not in known and "/." not in f"/{path}" and self.dim in group.sizes():
+                    raise InvalidArgument(
+                        f"{part.group.name!r} keeps its steps in inner groups; name one, as with "
+                        f"inner={path!r}, or declare them as members"
+                    )
+
+    def _steps_dim(self) -> str:
+        """Parts that declare the same and have the same dimensions are asked only once."""
+        kinds = {}
+        for part in self.parts():
+            said = map(part.group.attributes.get, (_native.STEPS_KEY, _native.ORDER_KEY))
+            if dims := frozenset(own.dims for own in part.fields.values()):
+                kinds[*said, dims] = replace(part.group, groups={})
+        found = {dim: group for group in kinds.values() if (dim := group.steps_dim())}
+        if len(found) > 1:
+            (one, first), (other, second), *_ = found.items()
+            raise InvalidArgument(
+                f"the steps of {first.name!r} run along {one!r}, but those of {second.name!r} "
+                f"along {other!r}; {LEAVE_OUT}"
+            )
+        above = [self.root, *(cycle.part.group for cycle in self.cycles)]
+        declared = (_native.declarations_in(group.attributes).steps for group in above)
+        return next(filter(None, [*found, *declared]), "time")
+
+
+LEAVE_OUT = "leave one of them out with cycles=, members= or drop_variables="
+
+
+def _cycle(root: Contents, name: str) -> Contents:
+    """A cycle that is one array gives a variable that is named after the forecast."""
+    if name in root.groups:
+        return root.groups[name]
+    info = root.arrays[name]
+    return Contents(info.spec.name, {}, {root.name.rpartition("/")[2]: info}, {}, lone=True)

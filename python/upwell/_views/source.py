@@ -1,0 +1,67 @@
+"""The connection through which all of a view's variables are read."""
+
+import functools
+import math
+import uuid
+import weakref
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell import _native
+from upwell._session import MAX_SHARED_SESSIONS, Session
+from upwell._stats import ReaderStats
+from upwell._views.parts import Field
+
+# Those of this process by their tokens, which their copies in other processes share.
+sources = weakref.WeakValueDictionary[str, "Source"]()
+
+
+class Source:
+    def __init__(self, session: Session, ref: str, token: str | None = None) -> None:
+        """`ref` is that of the forecast's group."""
+        self.session, self.ref, self._token = session, ref, token or uuid.uuid4().hex
+        self.reader = _native.JointReader(session.client, session.snapshot)
+        sources.setdefault(self._token, self)
+
+    def read_corners(
+        self, fields: Sequence[Field], shape: Sequence[int] | None = None
+    ) -> list[NDArray[Any]]:
+        """The first cells of each array, or all of them, in one read. They have one rank."""
+        shapes = [field.shape if shape is None else shape for field in fields]
+        dtypes = [np.dtype(field.dtype) for field in fields]
+        sizes = [math.prod(own) * dtype.itemsize for own, dtype in zip(shapes, dtypes, strict=True)]
+        data = np.empty(0, np.uint8)
+        if wanted := [at for at, size in enumerate(sizes) if size]:
+            for at in wanted:
+                self.reader.know(fields[at].info)
+            boxes = np.array([[(0, n, 1) for n in shapes[at] or [1]] for at in wanted], np.int64)
+            arrays, ones = [fields[at].info.id for at in wanted], [1] * len(wanted)
+            data, _ = self.reader.finish(
+                self.reader.plan(arrays, boxes, ones, [*filter(None, sizes)])
+            )
+        stops = np.cumsum(sizes).tolist()
+        return [
+            np.ndarray(own, dtype, data, stop - size)
+            for own, dtype, size, stop in zip(shapes, dtypes, sizes, stops, strict=True)
+        ]
+
+    def stats(self) -> ReaderStats:
+        return ReaderStats.of(self.reader.stats())
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        snapshot = self.session.snapshot
+        reopen = _reopen if snapshot is None or snapshot.info.lasting else _reopen_while_held
+        return reopen, (self.session, self.ref, self._token)
+
+
+def _reopen_while_held(session: Session, ref: str, token: str) -> Source:
+    """A cached one would keep its snapshot from ending."""
+    return sources.get(token) or Source(session, ref, token)
+
+
+@functools.lru_cache(MAX_SHARED_SESSIONS)
+def _reopen(session: Session, ref: str, token: str) -> Source:
+    return _reopen_while_held(session, ref, token)

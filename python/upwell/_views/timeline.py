@@ -1,0 +1,166 @@
+"""Lines up the published steps of all parts, by their leads or by their valid times."""
+
+import functools
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell._fills import NOT_A_TIME
+from upwell._keys import Indices
+from upwell._steps import steps_in
+from upwell._views import clocks
+from upwell._views.codings import Coding, check_same
+from upwell._views.parts import LEAVE_OUT, Cycle, Field, Forecast, Part
+from upwell._views.source import Source
+from upwell.errors import InvalidArgument
+
+
+@dataclass
+class Run:
+    """The steps of one part."""
+
+    part: Part
+    label: Field | None  # The array that has their times.
+    stored: bytes  # All of its cells.
+    steps: Indices  # Those that are published and still kept.
+    times: NDArray[Any]  # Of those, as ticks or plain numbers.
+    first: Any  # The time of its first step, published or not.
+
+
+def _label(part: Part, dim: str) -> Field | None:
+    """The dimension's coordinate, unless it holds no times and another label does, as in WRF."""
+    holder: Part | None = part
+    while holder and dim not in holder.fields and dim not in holder.group.own_dims():
+        holder = holder.above
+    own = holder.fields.get(dim) if holder else None
+    others = (part.fields[name] for name in sorted(part.step_labels))
+    labels = [field for field in (own, *others) if field and field.dims == (dim,)]
+    plain = own if own in labels and own and np.dtype(own.dtype).kind in "iuf" else None
+    return next((field for field in labels if Coding.of(field).clock), plain)
+
+
+def _kept_steps(part: Part, dim: str) -> list[int]:
+    """Those that any variable still has."""
+    if not part.leader or not part.leader.info.dropped:
+        return part.published
+    along = (f for name, f in part.fields.items() if dim in f.dims and name not in part.step_labels)
+    gone = set.intersection(*({*steps_in(field.info.dropped)} for field in along))
+    return [step for step in part.published if step not in gone]
+
+
+class Timeline:
+    """The dimension of a view along which its steps lie."""
+
+    def __init__(self, source: Source, forecast: Forecast, kind: str) -> None:
+        self._forecast, self.is_best = forecast, kind == "best"
+        parts = [part for cycle in forecast.cycles for part in cycle.runs()]
+        labels = {part: _label(part, forecast.dim) for part in parts}
+        if begun := {part: label for part, label in labels.items() if part.published}:
+            labels = begun
+        fields = list({id(field): field for field in labels.values() if field}.values())
+        if begun and fields and (bare := next((p for p in labels if not labels[p]), None)):
+            raise InvalidArgument(
+                f"{bare.group.name!r} has nothing like {fields[0].name!r} to label its steps; "
+                + LEAVE_OUT
+            )
+        codings = {Coding.of(field): field for field in fields}
+        check_same(codings.values(), _meaning)
+        found = [coding.clock for coding in codings if coding.clock]
+        self.label = fields[-1] if fields else None
+        self.has_times = bool(found)
+        self.has_dates = bool(found and found[0].calendar)
+        self.calendar = (found[0].calendar if found else None) or clocks.USUAL_CALENDAR
+        self.tick_ns = min((clock.tick_ns for clock in found), default=clocks.MICROSECOND_NS)
+        cells = dict(zip(map(id, fields), source.read_corners(fields), strict=True))
+        self._decoded = functools.cache(self._decode)
+        self.runs = {
+            part: self._run(part, label, cells.get(id(label))) for part, label in begun.items()
+        }
+        del self._decoded
+        self.origins = np.array([*map(self._origin, forecast.cycles)], np.int64)
+        if self.is_best and begun and not (self.has_dates or (found and not forecast.is_counted)):
+            raise InvalidArgument(
+                f"the steps of {forecast.root.name!r} have no dates, so no cycle can stand in for "
+                f"another; give {forecast.dim!r} units such as 'hours since 2027-01-06'"
+            )
+        self._place()
+
+    def _decode(self, coding: Coding, stored: bytes) -> NDArray[Any]:
+        cells = np.frombuffer(stored, coding.dtype)
+        return coding.ticks(cells, self.tick_ns) if coding.clock else coding.values(cells)
+
+    def _run(self, part: Part, label: Field | None, cells: NDArray[Any] | None) -> Run:
+        steps = np.array(_kept_steps(part, self._forecast.dim), np.int64)
+        if label is None or cells is None:
+            return Run(part, None, b"", steps, steps, 0)
+        times = self._decoded(Coding.of(label), stored := cells.tobytes())
+        return Run(part, label, stored, steps, times[steps], times[0])
+
+    def _runs_of(self, cycle: Cycle) -> list[Run]:
+        return [self.runs[part] for part in cycle.runs() if part in self.runs]
+
+    def _origin(self, cycle: Cycle) -> int:
+        """The date from which its leads count."""
+        if self._forecast.top is None:
+            return 0
+        if self._forecast.is_counted:
+            firsts = {run.first for run in self._runs_of(cycle) if self.has_dates}
+            return int(min(firsts - {NOT_A_TIME}, default=NOT_A_TIME))
+        try:
+            return clocks.date_of_cycle(cycle.order, self.calendar, self.tick_ns)
+        except ValueError:
+            raise InvalidArgument(
+                f"the name of {cycle.part.group.name!r} is no date of the calendar "
+                f"{self.calendar!r}; leave it out with cycles="
+            ) from None
+
+    def _keys(self, run: Run, origin: int) -> NDArray[Any]:
+        """Where its steps lie in the view."""
+        times = run.times
+        if not (times[1:] > times[:-1]).all() or (times[:1] <= NOT_A_TIME).any() or len(times) == 1:
+            is_blank = ((times == NOT_A_TIME) | (times != times)).any()
+            if run.label and (is_blank or len(np.unique(times)) < len(times)):
+                fault = "no time for a published step" if is_blank else "one time for two steps"
+                raise InvalidArgument(
+                    f"{run.label.name!r} has {fault}; mend that, or leave it out with cycles= or "
+                    "members="
+                )
+        if not self.has_times or self.has_dates == self.is_best:
+            return times
+        return np.asarray(times + (origin if self.is_best else -origin))
+
+    def _place(self) -> None:
+        cycles = self._forecast.cycles
+        keys = {
+            run.part: self._keys(run, origin)
+            for cycle, origin in zip(cycles, self.origins, strict=True)
+            for run in self._runs_of(cycle)
+        }
+        newest: dict[int, int] = {}
+        for number, cycle in enumerate(cycles if self.is_best else ()):
+            if (runs := cycle.runs()) and not cycle.lacks_members() and keys.keys() >= {*runs}:
+                whole = set.intersection(*({*keys[part].tolist()} for part in runs))
+                newest |= dict.fromkeys(whole, number)
+        shown = [np.array([*newest], np.int64)] if self.is_best or not keys else [*keys.values()]
+        self.keys: NDArray[Any] = np.unique(np.concatenate(shown))
+        # For each of the keys of "best", the cycle that it comes from.
+        self.chosen = np.array([newest[key] for key in sorted(newest)], np.int64)
+        # Each row has a step for each of the keys, or -1. The first has none, and parts share rows.
+        rows, numbers = [np.full(len(self.keys), -1, np.int64)], dict[tuple[bytes, bytes], int]()
+        self.row_of: dict[Part, int] = {}
+        for part, own in keys.items():
+            steps, own = self.runs[part].steps, own.astype(self.keys.dtype, copy=False)
+            self.row_of[part] = numbers.setdefault((own.tobytes(), steps.tobytes()), len(rows))
+            if self.row_of[part] == len(rows):
+                rows.append(row := rows[0].copy())
+                is_shown = np.isin(own, self.keys)
+                row[np.searchsorted(self.keys, own[is_shown])] = steps[is_shown]
+        table = np.array(rows)
+        self.table = table.astype(np.min_scalar_type(-1 - table.max(initial=0)))
+
+
+def _meaning(label: Field) -> str:
+    coding = Coding.of(label)
+    return "durations" if coding.clock and not coding.clock.calendar else coding.meaning

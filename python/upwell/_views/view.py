@@ -1,0 +1,344 @@
+"""Puts a view together: its variables and coordinates, as a netCDF file would hold them."""
+
+import functools
+import itertools
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell import _attributes, _native
+from upwell._agreement import labels_among, outline
+from upwell._fills import NOT_A_TIME
+from upwell._session import Session
+from upwell._steps import stale_steps, steps_in
+from upwell._views import clocks, grids
+from upwell._views.codings import Coding, Form, check_same, common_form
+from upwell._views.guarding import Guard, Opened
+from upwell._views.joined import Joined, Places
+from upwell._views.parts import LEAVE_OUT, Field, Forecast, Names, Part
+from upwell._views.source import Source
+from upwell._views.sweeps import Taken
+from upwell._views.timeline import Timeline
+from upwell.errors import Dropped, InvalidArgument, NotFound
+
+KINDS = ("cube", "best")
+MAX_OPENINGS = 8  # Each fails only if a part goes between the listing and the read of its labels.
+_TOP, _CYCLES, _MEMBERS = range(3)  # The levels at which an array may lie.
+
+
+@dataclass(frozen=True)
+class Fixed:
+    """A coordinate whose cells the view has at hand."""
+
+    form: Form
+    dims: tuple[str, ...]
+    cells: NDArray[Any]
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self.cells.shape
+
+    @property
+    def chunks(self) -> tuple[int, ...]:
+        return tuple(max(length, 1) for length in self.shape)
+
+    def read(self, taken: Taken) -> NDArray[Any]:
+        return np.asarray(self.cells[np.ix_(*(np.array(own, np.int64) for own in taken))])
+
+
+@dataclass(frozen=True)
+class View:
+    name: str
+    source: Source
+    dim: str  # That of its steps.
+    variables: dict[str, Joined | Fixed]
+    attrs: dict[str, Any]
+    texts: set[str]  # The variables that were given as text of any length.
+
+
+def _fixed(name: str, dims: Sequence[str], cells: Any, attrs: dict[str, Any]) -> Fixed:
+    cells = np.asarray(cells)
+    return Fixed(Form(name, cells.dtype, attrs, attrs.get("_FillValue")), tuple(dims), cells)
+
+
+def _hidden_steps(info: _native.ArrayInfo) -> list[int]:
+    """Those that it lacks, whatever its part has published."""
+    late = [*stale_steps(info), *steps_in(info.unwritten)] if info.late else []
+    return late + steps_in(info.dropped)
+
+
+class _Builder:
+    def __init__(
+        self, source: Source, forecast: Forecast, kind: str, skipped: Collection[str]
+    ) -> None:
+        self._source, self._forecast, self._skipped = source, forecast, skipped
+        self._line = line = Timeline(source, forecast, kind)
+        self._levels: list[list[Part | None]] = [
+            [forecast.top],
+            [cycle.part for cycle in forecast.cycles],
+            [cycle.members.get(name) for cycle in forecast.cycles for name in forecast.members],
+        ]
+        self._time = forecast.dim if line.has_dates or not forecast.top else "time"
+        self._dim = self._time if line.is_best or not forecast.top else "lead"
+        self._variables: dict[str, Joined | Fixed] = {}
+        self._sizes: dict[str, tuple[int, Field]] = {}
+        self._large: dict[str, Joined] = {}  # Coordinates that have yet to be compared.
+        self._texts: set[str] = set()
+        self._bounds = line.label.text("bounds") if line.label and line.has_dates else None
+        self._unit_ns = 0  # Of the valid times.
+        self._places = functools.cache(self._places_at)
+        self._runs = functools.cache(self._runs_at)
+
+    def _times(self, name: str, dims: list[str], ticks: Any, role: str, dated: bool = True) -> None:
+        line, ticks = self._line, np.asarray(ticks, np.int64)
+        unit_ns, attrs = clocks.longest_unit_ns(ticks, line.tick_ns), dict[str, Any]()
+        if role == "time" and self._bounds and self._bounds not in self._skipped:
+            self._unit_ns = unit_ns = min(unit_ns, clocks.SECOND_NS)
+            attrs["bounds"] = self._bounds
+        attrs |= {"standard_name": role} | clocks.attrs_for(
+            unit_ns, line.calendar if dated else None
+        )
+        attrs |= {"_FillValue": NOT_A_TIME} if NOT_A_TIME in ticks else {}
+        counts = clocks.in_unit(ticks, line.tick_ns, unit_ns)
+        self._variables[name] = _fixed(name, dims, counts, attrs)
+
+    def _add_axes(self) -> None:
+        forecast, line, dim = self._forecast, self._line, self._dim
+        if forecast.top:
+            dims, at = ([dim], line.chosen) if line.is_best else (["init"], slice(None))
+            if forecast.is_counted:
+                counters = np.array([cycle.order[-1] for cycle in forecast.cycles], np.int64)
+                self._variables["init"] = _fixed("init", dims, counters[at], {})
+            else:
+                self._times("init", dims, line.origins[at], "forecast_reference_time")
+        if forecast.members:
+            self._variables["member"] = _fixed("member", ["member"], forecast.members, {})
+            self._texts.add("member")
+        if line.is_best or (line.has_dates and not forecast.top):
+            self._times(dim, [dim], line.keys, "time")
+        elif line.has_times:
+            self._times(dim, [dim], line.keys, "forecast_period", dated=False)
+            if forecast.top and (line.has_dates or not forecast.is_counted):
+                origins = line.origins[:, None]
+                valid = np.where(origins == NOT_A_TIME, NOT_A_TIME, origins + line.keys)
+                self._times(self._time, ["init", dim], valid, "time")
+        else:
+            units = line.label and line.label.text("units")
+            self._variables[dim] = _fixed(dim, [dim], line.keys, {"units": units} if units else {})
+
+    def _places_at(self, level: int, has_steps: bool) -> Places:
+        forecast, line = self._forecast, self._line
+        if level == _TOP:
+            return Places(1, {})
+        outer = {"init": len(forecast.cycles)} if forecast.top and not line.is_best else {}
+        outer |= {"member": len(forecast.members)} if level == _MEMBERS else {}
+        places = Places(outer.get("member", 1), outer, line.chosen if line.is_best else None)
+        if not has_steps:
+            return places
+        rows = [line.row_of.get(part, 0) if part else 0 for part in self._levels[level]]
+        return replace(places, rows=np.array(rows, np.int64), table=line.table)
+
+    def _runs_at(self, level: int) -> list[Opened | None]:
+        shared: dict[bytes, bytes] = {}  # Equal times are then pickled once.
+
+        def opened(part: Part | None) -> Opened | None:
+            if not (part and part.leader and (run := self._line.runs.get(part))):
+                return None
+            leader, times = part.leader.info, shared.setdefault(run.stored, run.stored)
+            return Opened(leader.id, leader.restarts, run.label.info.id if run.label else 0, times)
+
+        return [*map(opened, self._levels[level])]
+
+    def _check_shapes(self, fields: list[Field]) -> None:
+        steps, kinds = self._forecast.dim, {(f.dims, f.shape): f for f in fields}.values()
+        check_same(kinds, lambda field: f"the dimensions {field.dims}")
+        for field in kinds:
+            for dim, length in zip(field.dims, field.shape, strict=True):
+                known, other = self._sizes.setdefault(dim, (length, field))
+                if dim != steps and length != known:
+                    raise InvalidArgument(
+                        f"{dim!r} has the length {length} in {field.name!r}, but {known} in "
+                        f"{other.name!r}; {LEAVE_OUT}"
+                    )
+
+    def _joined(
+        self, form: Form, fields: Sequence[Field | None], places: Places, level: int
+    ) -> Joined:
+        last, steps = next(filter(None, reversed(fields))), self._forecast.dim
+        sizes = dict(zip(last.dims, last.shape, strict=True))
+        chunks = dict(zip(last.dims, last.info.spec.chunks, strict=False))
+        if steps in sizes:
+            sizes[steps] = len(self._line.keys)
+        elif places.chosen is not None:
+            sizes = {steps: len(self._line.keys)} | sizes
+        sizes, usual = places.outer | sizes, Coding.of(last)
+        return Joined(
+            self._source,
+            form,
+            tuple(self._dim if dim == steps else dim for dim in sizes),
+            tuple(sizes.values()),
+            tuple(max(1, min(chunks.get(dim, 1), length)) for dim, length in sizes.items()),
+            places,
+            [*sizes].index(steps) if steps in sizes else None,
+            [field.id if field else 0 for field in fields],
+            [Coding.of(field) if field else usual for field in fields],
+            [part.group.name if part else "" for part in self._levels[level]],
+        )
+
+    def _stacked(self, name: str, fields: list[Field | None], level: int) -> Joined:
+        """A variable of which each part has its own."""
+        present, steps = [*filter(None, fields)], self._forecast.dim
+        has_steps = steps in present[-1].dims
+        places, hidden, restarts = self._places(level, has_steps), {}, []
+        axis = present[-1].dims.index(steps) if has_steps else None
+        for part, field in enumerate(fields if has_steps else ()):
+            info = field.info if field and field.info.order_dim == axis else None
+            restarts.append(info.restarts if info else -1)
+            if info and (own := _hidden_steps(info)):
+                hidden[part] = own
+        guard = None
+        if has_steps and self._source.session.snapshot is None:
+            arrays = [field.id if field else 0 for field in fields]
+            guard = Guard(self._source.session, self._runs(level), arrays, restarts)
+        unit_ns = self._unit_ns if name == self._bounds else 0
+        form = common_form(name, present, has_gaps=False, unit_ns=unit_ns)
+        joined = replace(self._joined(form, fields, places, level), hidden=hidden, guard=guard)
+        if form.missing is None and -1 in joined.locate(tuple(map(range, joined.shape)))[1]:
+            joined.form = common_form(name, present, has_gaps=True)
+        return joined
+
+    def _shared(self, name: str, fields: list[Field | None], level: int) -> Joined | Fixed:
+        """A label. A scalar, such as a member's number, may differ. A grid may not."""
+        copies = [*{field.id: field for field in fields if field}.values()]
+        form, last = common_form(name, copies, has_gaps=False), copies[-1]
+        if len(last.dims) <= (last.dtype == "S1" and last.dims != (name,)):
+            (_, value), *others = grids.distinct_values(self._source, form, copies)
+            return self._stacked(name, fields, level) if others else Fixed(form, last.dims, value)
+        is_needed = len(copies) > 1 or last.dims == (name,)
+        if is_needed and (cells := grids.agreed_values(self._source, form, copies)) is not None:
+            return Fixed(form, last.dims, cells)
+        shown = self._joined(form, [last], self._places(_TOP, False), _TOP)
+        shown.groups = [last.name.rpartition("/")[0]]
+        if len(copies) > 1:
+            self._large[name] = shown
+        return shown
+
+    def _comparison(self, name: str, level: int) -> grids.LateComparison | None:
+        shown, parts = self._large[name], self._levels[level]
+        if not any(fields := [part.find(name) if part else None for part in parts]):
+            return None
+        places = Places(1, {"init": len(parts)})
+        return grids.LateComparison(shown, self._joined(shown.form, fields, places, level))
+
+    def _stored_names(self) -> dict[str, tuple[int, Field]]:
+        """Each with the deepest level that has it, and its newest array there."""
+        found, steps = dict[str, tuple[int, Field]](), self._forecast.dim
+        for level, parts in enumerate(self._levels):
+            own: dict[str, Field] = {}
+            for part in filter(None, parts):
+                if not own.keys() >= part.fields.keys():
+                    own |= {name: part.fields[name] for name in part.group.ordered_arrays()}
+                own |= part.fields
+            found |= {n: (level, f) for n, f in own.items() if level != _TOP or steps not in f.dims}
+        for cycle in self._forecast.cycles:
+            leader = cycle.part.leader if cycle.part.published and not cycle.members else None
+            if leader and found.get(leader.name.rpartition("/")[2], [None])[0] == _MEMBERS:
+                raise InvalidArgument(
+                    f"{leader.name!r} is in no member, as it is in other cycles; {LEAVE_OUT}"
+                )
+        return {n: own for n, own in found.items() if n != steps and n not in self._skipped}
+
+    def _date_bounds(self) -> None:
+        """Bounds mostly have no units but those of their own part's times."""
+        for part in self._forecast.parts() if self._bounds else ():
+            bounds, label = part.fields.get(str(self._bounds)), part.find(self._forecast.dim)
+            if bounds and label:
+                keys = label.attributes.keys() & {"units", "calendar"}
+                bounds.attributes = {key: label.attributes[key] for key in keys} | bounds.attributes
+
+    def _group_attrs(self) -> tuple[dict[str, Any], set[str]]:
+        """The forecast's own, and those on which its parts agree. Also any coordinates named."""
+        groups = [part.group for parts in self._levels for part in parts if part]
+        texts: dict[str, set[str]] = {}
+        for key, text in {item for group in groups for item in group.attributes.items()}:
+            texts.setdefault(key, set()).add(text)
+        listed = [_attributes.decode({"": text})[""] for text in texts.pop("coordinates", ())]
+        agreed = {key: min(own) for key, own in sorted(texts.items()) if len(own) == 1}
+        attrs = _attributes.decode(agreed | self._forecast.root.attributes)
+        return attrs, {name for text in listed for name in str(text).split()}
+
+    def build(self) -> View:
+        self._add_axes()
+        self._date_bounds()
+        axes, names, steps = {*self._variables}, self._stored_names(), self._forecast.dim
+        attrs, listed = self._group_attrs()
+        outlines = [
+            outline(name, field.dims, np.dtype(field.dtype), _attributes.decode(field.attributes))
+            for name, (_, field) in names.items()
+        ]
+        labels = labels_among(outlines, {"": {"coordinates": " ".join(listed)}})
+        stacked: list[tuple[Joined, int]] = []
+        for name, (level, newest) in names.items():
+            has_steps, parts = steps in newest.dims, self._levels[level]
+            is_inherited = has_steps and not any(part and part.leader for part in parts)
+            if is_inherited and self._forecast.members:  # Such as the bounds of shared times.
+                level, parts = _MEMBERS, self._levels[_MEMBERS]
+            if has_steps and not is_inherited:
+                fields = [part.fields.get(name) if part else None for part in parts]
+            else:
+                fields = [part.find(name) if part else None for part in parts]
+            if not (present := [*filter(None, fields)]):
+                continue
+            self._check_shapes(present)
+            for field in present:
+                self._source.reader.know(field.info)
+            shown = f"stored_{name}" if name in axes else name
+            if name in labels and not has_steps:
+                self._variables[shown] = self._shared(name, fields, level)
+            else:
+                self._variables[shown] = joined = self._stacked(name, fields, level)
+                stacked.append((joined, level))
+            listed |= {shown} if name in labels and shown != name else set()
+            self._texts |= {shown} if _attributes.note(newest.attributes, "text") else set()
+        if clash := sorted(axes & self._sizes.keys() - {steps}):
+            raise InvalidArgument(
+                f"{self._sizes[clash[0]][1].name!r} has a dimension {clash[0]!r}, which is the "
+                "name of one of the view's own; leave it out with drop_variables="
+            )
+        comparison = functools.cache(self._comparison)
+        for (joined, level), (name, shown_label) in itertools.product(stacked, self._large.items()):
+            if {*shown_label.dims} & {*joined.dims} and (check := comparison(name, level)):
+                joined.checks.append(check)
+        variables = {n: v for n, v in self._variables.items() if n not in self._skipped}
+        loose = [n for n, own in variables.items() if n in listed | axes and own.dims != (n,)]
+        attrs.pop("coordinates", None)
+        attrs |= {"coordinates": " ".join(loose)} if loose else {}
+        root = self._forecast.root
+        return View(root.name, self._source, self._dim, variables, attrs, self._texts)
+
+
+def open_view(
+    session: Session,
+    name: str,
+    kind: str,
+    *,
+    cycles: Names = None,
+    members: Names = None,
+    inner: str | None = None,
+    skipped: Collection[str] = (),
+) -> View:
+    """From one listing of the group `name`, and its parts' coordinates."""
+    if kind not in KINDS:
+        raise ValueError(f"view= takes 'cube' or 'best', not {kind!r}")
+    for attempt in itertools.count(1):
+        forecast = Forecast.fetch(session, name, cycles, members, inner or "")
+        forecast.check_has_view(kind)
+        try:
+            return _Builder(Source(session, forecast.root.ref), forecast, kind, skipped).build()
+        except (NotFound, Dropped):
+            if attempt == MAX_OPENINGS:
+                raise
+    raise AssertionError
