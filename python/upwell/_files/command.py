@@ -131,6 +131,7 @@ def _parser() -> argparse.ArgumentParser:
         metavar="DIM=A:B,...",
         help="only indices A to B-1, or dates A to B",
     )
+    add("--view", choices=["cube", "best"], help="join NAME's cycles and members into one dataset")
     add("--compress", action=argparse.BooleanOptionalAction, help="deflate a netCDF file")
     add("--snapshot", help="export this named snapshot")
     add("--archive", help="read a backup or a stopped cluster's archive, with no cluster")

@@ -19,6 +19,7 @@ from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._runs import withdrawn_steps
 from upwell._session import Session
+from upwell._views.posing import posing
 from upwell.errors import DataLoss, LimitExceeded, NotFound, PermissionDenied
 
 DEFAULT_WORKERS = 8
@@ -96,6 +97,7 @@ def export_files(
     replace: bool = False,
     select: Mapping[str, slice] | None = None,
     compress: bool | None = None,
+    view: str | None = None,
     workers: int = DEFAULT_WORKERS,
     progress: bool | None = None,
 ) -> None:
@@ -103,6 +105,7 @@ def export_files(
 
     The coordinates that it has in the groups above come along, and withdrawn steps are left out.
     `select` cuts it by dimension, with indices or dates.
+    `view` is "cube" or "best", for a group's cycles and members as one dataset.
     A netCDF variable is deflated unless it came from a plain netCDF file or
     has no codec; `compress` decides that for all.
     `target` appears only once it is whole. After a failure, the same
@@ -120,6 +123,9 @@ def export_files(
     _check_target(path, replace)
     _check_is_no_source(path, source)
     with gathered(source) as (session, root):
+        if view is not None:
+            session = posing(session, root.ref, view)
+            root = Contents.fetch(session, root.name)
         found = {dim: _cuts(session, root, dim, span) for dim, span in cuts.items()}
         withdrawn = withdrawn_steps(root)
         arrays = {
