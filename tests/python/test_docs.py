@@ -6,6 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 import upwell
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -36,8 +38,9 @@ def test_the_python_page(tmp_path):
         assert "pattern" in run(["python", "-c", code], tmp_path, UPWELL_CLUSTER=cluster.address)
 
 
-def test_the_recipes_for_forecasts(tmp_path):
-    code = "".join(code for _, code in examples("docs/cycles.md"))
+@pytest.mark.parametrize("page", ["docs/cycles.md", "docs/views.md"])
+def test_the_recipes_for_forecasts(tmp_path, page):
+    code = "".join(code for _, code in examples(page))
     with upwell.local_cluster(nodes=2) as cluster:
         run(["python", "-c", code], tmp_path, UPWELL_CLUSTER=cluster.address)
 

@@ -92,3 +92,14 @@ def test_rivals_commit_whole_and_repeat_no_time(store, name, url):
         list(pool.map(issue, range(1, 4)))
     days, values = np.transpose(stored(url))
     assert days.tolist() == [*range(6)] and len(set(values - days)) == 1
+
+
+def test_it_relabels_no_variable_that_it_leaves_alone(url):
+    upwell.to_upwell(bulletin([0, 1], 0).assign_coords(place=("time", [5, 6])), url)
+    moved = bulletin([1], 10).assign_coords(place=("time", [7]))
+    with pytest.raises(ValueError, match=r"also labels .*ice"):
+        upwell.to_upwell(moved[["sst"]], url, upsert="time")
+    upwell.to_upwell(moved, url, upsert="time")
+    upwell.to_upwell(moved[["sst"]] + 1, url, upsert="time")
+    last = xr.load_dataset(url).isel(time=1, x=0)
+    assert (last.place, last.ice, last.sst) == (7, 11, 12)

@@ -99,6 +99,20 @@ def test_members_may_share_the_coordinates_above_them(store, name):
     assert_array_equal(ds.mask, [True, False])
 
 
+def test_inner_groups_are_joined_with_the_coordinates_above_them(store, name):
+    def member(x):
+        ocean = xr.Dataset({"v": (("time", "x"), np.eye(2))})
+        return xr.DataTree.from_dict({"/": steps().assign_coords(x=x), "ocean": ocean})
+
+    ensemble = ensemble_of(store, name, member([1, 2]), member([1, 2]), member([1, 3]))
+    with pytest.raises(upwell.InvalidArgument, match="inner='ocean'"):
+        cube(ensemble)
+    with pytest.raises(upwell.InvalidArgument, match="m2/x"):
+        cube(ensemble, inner="ocean")
+    v = cube(ensemble, inner="ocean", members=slice(2)).v
+    assert_array_equal(v.sel(time="2027-01-02", x=2), [1, 1])
+
+
 def test_a_forecast_with_nothing_in_it_yet_opens(store, name):
     forecast = new_forecast(store, name, cycles=0)
     assert cube(forecast).sizes["init"] == best(forecast).sizes["time"] == 0
@@ -195,6 +209,8 @@ def test_a_window_leaves_gaps_in_just_its_variables(store, name):
     assert cube(ensemble).b.notnull().all()
     ensemble.retain(2)
     assert_array_equal(cube(ensemble).b, [[5, 6]] * 2)
+    ensemble["m0/time"].drop(time=slice(0, 2))
+    assert_array_equal(cube(ensemble).b, [[np.nan, 6], [5, 6]])
 
 
 def test_scalars_and_attributes_may_differ(store, name):

@@ -102,7 +102,7 @@ def test_a_user_sees_only_the_parts_that_it_may_read(store, server, forecast, na
     wanted = xr.load_dataset(store[cycle], view="cube")
     own = xr.open_dataset(user[cycle], view="cube", cache=False)
     assert_identical(own.compute(), wanted)
-    with pytest.raises(upwell.PermissionDenied):
+    with pytest.raises(upwell.InvalidArgument, match="right to read all of it"):
         xr.open_dataset(store.url(forecast.name), view="cube", credentials=folder)
     address, others = (
         caller.current(f"/cube/zarr/{cycle}"),
@@ -110,7 +110,7 @@ def test_a_user_sees_only_the_parts_that_it_may_read(store, server, forecast, na
     )
     np.testing.assert_array_equal(caller.zarr(address)["sst"], wanted.sst)
     assert server.get(f"{others}/zarr.json")[0] == 200
-    assert caller.get(f"{others}/zarr.json")[0] in (403, 410)
+    assert b"right to read all of it" in caller.get(f"{others}/zarr.json")[1]
     command(store, "user", "revoke", name)
     assert caller.get(f"{address}/y/c/0")[0] in (401, 403)
     with pytest.raises(upwell.PermissionDenied):

@@ -13,7 +13,7 @@ from support.archive import Archive
 from support.command import upwell as command
 
 import upwell
-from scorecard.interfaces import files, loading, opening, selecting, serving, writing  # noqa: F401
+from scorecard.interfaces import files, loading, opening, selecting, serving, viewing, writing  # noqa: F401
 from scorecard.interfaces.cases import CASES, CORES, Case, Place
 from scorecard.interfaces.processes import in_child
 from scorecard.interfaces.stores import configure

@@ -29,6 +29,10 @@ CASES = {
     "cold/loader": "loader loader-plain",
     "cold/archive": "archive-first-map archive-series archive-mean",
 }
+VIEWS = "cube best members sweep plume dask-mean area-mean export serve"
+for size in ("small", "usual", "tenfold", "maps"):
+    CASES[f"views/{size}"] = " ".join(f"{size}-{name}" for name in VIEWS.split())
+CASES["cold/views"] = "usual-cube usual-members usual-sweep usual-plume"
 
 
 def beside_peers(names: list[str], cold: bool, trial: Trial) -> Results:

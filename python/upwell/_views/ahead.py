@@ -38,7 +38,8 @@ class Ahead(Generic[T]):
             return self._declared.pop(selection, None) or self._guessed.pop(selection, None)
 
     def _fetch_declared(self, fetch: Callable[..., T | None]) -> None:
-        for selection, size_bytes in [*itertools.islice(self._waiting.items(), MAX_DECLARED_AHEAD)]:
+        # The collector of garbage may withdraw some at any time.
+        for selection, size_bytes in self._waiting.copy().items():
             room = min(1 + MAX_AHEAD_BYTES // size_bytes, MAX_DECLARED_AHEAD)
             if len(self._declared) >= room or not (read := fetch(*selection)):
                 return

@@ -1,13 +1,14 @@
 """Keeps an open view from giving a step that has since been withdrawn, or has got another time."""
 
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from upwell._array import Array
 from upwell._session import Session
-from upwell._steps import stale_steps, steps_in
+from upwell._steps import kept_runs, stale_steps, steps_in
 from upwell.errors import Dropped
 
 
@@ -18,6 +19,15 @@ class Opened(NamedTuple):
     restarts: int  # The leader's.
     label: int  # Zero if it has none.
     times: bytes
+
+
+def kept_cells(session: Session, array: int) -> tuple[NDArray[Any], list[int]]:
+    """Those of a label, with zeros in its dropped steps. Also gives those steps."""
+    label = Array(session, session.open_array(array))
+    cells = np.zeros((info := label._native.info()).spec.shape, label.dtype)
+    for run in kept_runs(info):
+        cells[run] = label[run]
+    return cells, steps_in(info.dropped)
 
 
 @dataclass
@@ -57,6 +67,7 @@ class Guard:
     def _relabelled(self, run: Opened) -> list[int]:
         if not run.label:
             return []
-        label = Array(self.session, self.session.open_array(run.label))
-        before = np.frombuffer(run.times, f"V{label.dtype.itemsize}")
-        return [*map(int, np.flatnonzero(label[: len(before)].view(before.dtype) != before))]
+        now, dropped = kept_cells(self.session, run.label)
+        before = np.frombuffer(run.times, f"V{now.itemsize}")
+        changed = np.flatnonzero(now[: len(before)].view(before.dtype) != before)
+        return [*map(int, np.setdiff1d(changed, dropped))]

@@ -1,16 +1,16 @@
 """Finds a forecast's cycles and members in one listing, and the steps that each has published."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 from upwell import _attributes, _native
-from upwell._catalog import Contents
+from upwell._catalog import Contents, join
 from upwell._session import Session
 from upwell._steps import steps_in
 from upwell.errors import InvalidArgument, NotFound
 
-Names = str | Iterable[str] | slice | None
+Names = str | Collection[str] | slice | None
 
 
 class Field:
@@ -48,19 +48,26 @@ class Part:
     step_labels: set[str] = field(default_factory=set)
 
     @classmethod
-    def of(cls, group: Contents, above: "Part | None", inner: str = "") -> "Part":
-        part = cls(group, {name: Field(info) for name, info in group.arrays.items()}, above)
-        if not inner:
-            return part
-        first, _, rest = inner.partition("/")
-        return cls.of(group.groups.get(first, Contents(group.name, {}, {}, {})), part, rest)
+    def of(cls, group: Contents, above: "Part | None") -> "Part":
+        return cls(group, {name: Field(info) for name, info in group.arrays.items()}, above)
+
+    def within(self, inner: str) -> "Part":
+        """Its group at that path, with the coordinates of the groups on the way there."""
+        part = self
+        for last in filter(None, inner.split("/")):
+            outer, absent = part, Contents(join(part.group.name, last), {}, {}, {})
+            part = Part.of(outer.group.groups.get(last, absent), outer)
+            named = " ".join(own.text("coordinates") or "" for own in part.fields.values()).split()
+            labels = {n: own for n, own in outer.fields.items() if own.dims == (n,) or n in named}
+            part.fields = labels | part.fields
+        return part
 
     def find(self, name: str) -> Field | None:
         """Its own array of that name, or else the nearest above it."""
         return self.fields.get(name) or (self.above.find(name) if self.above else None)
 
     def find_steps(self, dim: str) -> None:
-        along = {name: own for name, own in self.fields.items() if dim in own.dims}
+        along = {name: own for name in self.group.arrays if dim in (own := self.fields[name]).dims}
         if not along:
             return
         # Its members go at their own pace.
@@ -101,6 +108,8 @@ class Cycle:
 def _chosen(names: list[str], wanted: Names, what: str, group: str) -> list[str]:
     if wanted is None or isinstance(wanted, slice):
         wanted = names[wanted or slice(None)]
+    if not isinstance(wanted, Collection):
+        raise TypeError(f"{what}s= takes a name, a list of names or a slice, not {wanted!r}")
     taken = {wanted} if isinstance(wanted, str) else set(wanted)
     if unknown := taken - set(names):
         raise NotFound(f"{group!r} has no {what} {min(map(repr, unknown))}")
@@ -123,7 +132,7 @@ class Forecast:
         cls, session: Session, name: str, cycles: Names, members: Names, inner: str
     ) -> "Forecast":
         listing = session.list(name, missing_ok=False)
-        root, inner = Contents.of(listing), inner.strip("/")
+        root = Contents.of(listing)
         groups = {group.name: group for _, group in root.walk()}
         if rule := _native.declarations_in(root.attributes).cycles:
             orders = {cycle.name: cycle.order for cycle in _native.cycles_of(listing)}
@@ -136,7 +145,7 @@ class Forecast:
             lack = "no cycles" if cycles is not None else "neither cycles nor members"
             raise InvalidArgument(
                 f"{root.name!r} has declared {lack}, so it has no such view; say which groups they "
-                "are with set_cycles or set_members"
+                "are with set_cycles or set_members, or get the right to read all of it"
             )
         declared = _native.members_of_each(listing, [group.name for group in held.values()])
         paths = [
@@ -149,9 +158,13 @@ class Forecast:
             root, top, [], names, rule is not None and "%n" in rule.format.replace("%%", "")
         )
         for (last, group), own, (_, counted) in zip(held.items(), paths, declared, strict=True):
-            part = Part.of(group, top, inner)
-            parts = {path: Part.of(groups[own[path]], part, inner) for path in names if path in own}
-            found.cycles.append(cycle := Cycle(last, orders[last], part, parts))
+            part = Part.of(group, top)
+            parts = {
+                path: Part.of(groups[own[path]], part).within(inner)
+                for path in names
+                if path in own
+            }
+            found.cycles.append(cycle := Cycle(last, orders[last], part.within(inner), parts))
             if members is None:
                 cycle.counted = [parts[whole[len(group.name) + 1 :]] for whole in counted]
                 cycle.count = _native.declarations_in(group.attributes).cycle_member_count

@@ -81,6 +81,9 @@ class _Cluster:
                 return array
         raise NotFound(f"the view of {self._view.name!r} has no variable {wanted!r}")
 
+    def open_snapshot(self, name: str) -> _native.Snapshot:
+        return self._view.source.session.client.open_snapshot(name)
+
     def find_dates(self, name: str, dim: str, first: str, last: str, snapshot: object) -> range:
         import xarray as xr  # It takes over a second to load.
 

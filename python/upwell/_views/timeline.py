@@ -12,6 +12,7 @@ from upwell._keys import Indices
 from upwell._steps import steps_in
 from upwell._views import clocks
 from upwell._views.codings import Coding, check_same
+from upwell._views.guarding import kept_cells
 from upwell._views.parts import LEAVE_OUT, Cycle, Field, Forecast, Part
 from upwell._views.source import Source
 from upwell.errors import InvalidArgument
@@ -73,7 +74,9 @@ class Timeline:
         self.has_dates = bool(found and found[0].calendar)
         self.calendar = (found[0].calendar if found else None) or clocks.USUAL_CALENDAR
         self.tick_ns = min((clock.tick_ns for clock in found), default=clocks.MICROSECOND_NS)
-        cells = dict(zip(map(id, fields), source.read_corners(fields), strict=True))
+        cells = {id(f): kept_cells(source.session, f.id)[0] for f in fields if f.info.dropped}
+        whole = [field for field in fields if id(field) not in cells]
+        cells |= zip(map(id, whole), source.read_corners(whole), strict=True)
         self._decoded = functools.cache(self._decode)
         self.runs = {
             part: self._run(part, label, cells.get(id(label))) for part, label in begun.items()
@@ -96,7 +99,11 @@ class Timeline:
         if label is None or cells is None:
             return Run(part, None, b"", steps, steps, 0)
         times = self._decoded(Coding.of(label), stored := cells.tobytes())
-        return Run(part, label, stored, steps, times[steps], times[0])
+        first = 0
+        if dropped := steps_in(label.info.dropped):
+            steps = np.setdiff1d(steps, dropped)
+            first = min({*range(len(times))} - {*dropped}, default=0)
+        return Run(part, label, stored, steps, times[steps], times[first])
 
     def _runs_of(self, cycle: Cycle) -> list[Run]:
         return [self.runs[part] for part in cycle.runs() if part in self.runs]
@@ -106,7 +113,8 @@ class Timeline:
         if self._forecast.top is None:
             return 0
         if self._forecast.is_counted:
-            firsts = {run.first for run in self._runs_of(cycle) if self.has_dates}
+            runs = self._runs_of(cycle) if self.has_dates else []
+            firsts = {time for run in runs for time in (run.first, *run.times[:1])}
             return int(min(firsts - {NOT_A_TIME}, default=NOT_A_TIME))
         try:
             return clocks.date_of_cycle(cycle.order, self.calendar, self.tick_ns)

@@ -12,6 +12,7 @@ from upwell._catalog import Contents
 from upwell._commit import Draft
 from upwell._keys import Indices
 from upwell._session import Session
+from upwell._spec import stand_for
 from upwell._steps import kept_runs, steps_in
 from upwell._xarray.parts import Write
 from upwell.errors import Dropped
@@ -64,6 +65,8 @@ def overwrite_stored(
     old, new = np.flatnonzero(steps >= 0), np.flatnonzero(steps < 0)
     breaks = np.flatnonzero((np.diff(old) != 1) | (np.diff(steps[old]) != 1)) + 1
     writes: list[Write] = []
+    labelled = _native.labelled_arrays([info.spec for info in infos.values()], now.listing().groups)
+    kept = {info.spec.name for path, info in infos.items() if path not in axes}
     for path, axis in axes.items():
         info, before = infos[path], (slice(None),) * axis
         array, has_steps = Array(session, session.open_array(info)), info.order_dim == axis
@@ -78,7 +81,13 @@ def overwrite_stored(
             if path != label:
                 given = cells[path][(*before, slice(span[0], span[-1] + 1))]
                 box = (*before, slice(at.start, at.stop), *[slice(None)] * (array.ndim - axis - 1))
-                writes.append((array, box, given))
+                if not (others := kept.intersection(labelled.get(info.spec.name, ()))):
+                    writes.append((array, box, given))
+                elif not stand_for(info.spec, array[box], given).all():
+                    raise ValueError(
+                        f"{path!r} differs from {info.spec.name!r}, which also labels "
+                        f"{min(others)!r}; give that variable too"
+                    )
             if has_steps and not published.issuperset(at):
                 draft.edits.publish(info.id, at.start, len(at))
     is_run = len(new) and new[-1] - new[0] < len(new)
