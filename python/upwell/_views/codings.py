@@ -1,6 +1,7 @@
 """Gives one type and one meaning to the cells of a variable that each part stores its own way."""
 
 import functools
+import re
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -20,7 +21,10 @@ from upwell.errors import InvalidArgument
 _MEANING = ("_FillValue", "missing_value", "_Unsigned", "units", "calendar", "dtype", "_Encoding")
 _KEYS = (*packing.FACTORS, *_MEANING)
 _NOTE = "upwell:attributes"  # Only a hand-made array lacks it.
+_FLOAT = re.compile(r"-?\d+(\.\d+(e[-+]\d+)?|e[-+]\d+)")  # As JSON has it.
 _FLAGS = ("flag_values", "flag_masks", "flag_meanings")
+
+_unpacked_types: dict[Hashable, np.dtype[Any]] = {}  # By `Coding.family`, of which there are few.
 
 
 @dataclass(frozen=True)
@@ -46,14 +50,12 @@ class Coding:
     def __reduce__(self) -> tuple[Any, ...]:
         return _coding, (self.dtype, self.fill, self.is_hand_made, self.texts)
 
-    def _stored(self, keys: Iterable[str]) -> dict[str, str]:
-        return {key: text for key, text in zip(keys, self.texts, strict=False) if text is not None}
-
     @functools.cached_property
     def attrs(self) -> dict[str, Any]:
         spec = _native.ArraySpec()
+        stored = {k: text for k, text in zip(_KEYS, self.texts, strict=True) if text is not None}
         spec.dtype, spec.fill_value = self.dtype, self.fill
-        spec.attributes = self._stored(_KEYS) | ({} if self.is_hand_made else {_NOTE: "[]"})
+        spec.attributes = stored | ({} if self.is_hand_made else {_NOTE: "[]"})
         return cf_attrs(spec)
 
     @functools.cached_property
@@ -63,9 +65,9 @@ class Coding:
     @property
     def family(self) -> Hashable:
         """Equal for those that differ only in the values of their factors."""
-        factors = _attributes.decode(self._stored(packing.FACTORS))
-        kinds = [(key, type(f), getattr(f, "dtype", None)) for key, f in factors.items()]
-        return self.dtype, self.fill, self.is_hand_made, *kinds, self.texts[len(packing.FACTORS) :]
+        scale, offset, *rest = self.texts
+        kinds = _FLOAT.sub("float", f"{scale} {offset}")
+        return self.dtype, self.fill, self.is_hand_made, kinds, *rest
 
     @functools.cached_property
     def clock(self) -> Clock | None:
@@ -93,21 +95,43 @@ class Coding:
     def missing_cell(self) -> Any:
         """One that readers take for "no value", or None."""
         dtype = np.dtype(self.dtype)
-        if (declared := markers(self.attrs, dtype)).size:
+        if (declared := self._markers).size:
             return declared[0]
         blank = {"f": np.nan, "c": np.nan, "M": "NaT", "m": "NaT", "S": b"", "U": ""}
         return np.array(blank[dtype.kind], dtype)[()] if dtype.kind in blank else None
 
     def ticks(self, cells: NDArray[Any], tick_ns: int) -> clocks.Ticks:
         assert self.clock
-        missing = np.isin(cells, markers(self.attrs, cells.dtype))
+        missing = np.isin(cells, self._markers)
         scaling = {key: self.attrs[key] for key in packing.SCALING if key in self.attrs}
         return self.clock.ticks(packing.unpacked(scaling, cells), missing, tick_ns)
 
+    def _unpacked(self, cells: NDArray[Any]) -> NDArray[Any]:
+        """In xarray's own steps. Asking xarray takes longer than reading a small piece."""
+        attrs, is_short = self.attrs, cells.dtype.kind in "iu" and cells.itemsize <= 2
+        factors = [attrs[key] for key in packing.FACTORS if key in attrs]
+        are_floats = all(isinstance(factor, float | np.floating) for factor in factors)
+        if not (is_short and factors and are_floats) or "_Unsigned" in attrs:
+            return packing.unpacked(attrs, cells)
+        if (family := self.family) not in _unpacked_types:
+            _unpacked_types[family] = packing.unpacked(attrs, np.empty(0, cells.dtype)).dtype
+        values = np.array(cells, _unpacked_types[family])
+        for marker in self._markers:
+            values[cells == marker] = np.nan
+        if "scale_factor" in attrs:
+            values *= attrs["scale_factor"]
+        if "add_offset" in attrs:
+            values += attrs["add_offset"]
+        return values
+
+    @functools.cached_property
+    def _markers(self) -> NDArray[Any]:
+        return markers(self.attrs, np.dtype(self.dtype))
+
     def values(self, cells: NDArray[Any]) -> NDArray[Any]:
         if cells.dtype.kind not in "SU":
-            return packing.unpacked(self.attrs, cells)
-        return np.where(np.isin(cells, markers(self.attrs, cells.dtype)), cells.dtype.type(), cells)
+            return self._unpacked(cells)
+        return np.where(np.isin(cells, self._markers), cells.dtype.type(), cells)
 
 
 @functools.lru_cache(1024)

@@ -168,7 +168,7 @@ class Joined:
             if plan.key.lists:
                 cells = np.stack([plan.result(buffer) for buffer in cells])
             if axis is not None:
-                cells = np.moveaxis(cells, 1 + axis, 1)
+                cells = np.moveaxis(cells, 1 + axis, 1) if axis else cells
                 cells = cells.reshape(-1, *cells.shape[2:])
             yield self.form.convert(coding, cells)
 

@@ -1,6 +1,6 @@
 """Finds a forecast's cycles and members in one listing, and the steps that each has published."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Hashable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -11,6 +11,9 @@ from upwell._steps import steps_in
 from upwell.errors import InvalidArgument, NotFound
 
 Names = str | Collection[str] | slice | None
+
+# The attributes that can make an array a label of the steps. See grid/labels.h.
+_LABELLING = ("units", "coordinates", "bounds", "climatology")
 
 
 class Field:
@@ -29,6 +32,12 @@ class Field:
     @property
     def name(self) -> str:
         return self.info.spec.name
+
+    def progress(self) -> Hashable:
+        """All of it that tells which steps its group has published."""
+        info, said = self.info, map(self.attributes.get, _LABELLING)
+        spans = [(steps.start, steps.stop) for steps in info.published]
+        return self.dims, self.dtype, info.order_dim, info.late, *said, *spans
 
     def text(self, key: str) -> str | None:
         stored = self.attributes.get(key)
@@ -66,22 +75,33 @@ class Part:
         """Its own array of that name, or else the nearest above it."""
         return self.fields.get(name) or (self.above.find(name) if self.above else None)
 
-    def find_steps(self, dim: str) -> None:
-        along = {name: own for name in self.group.arrays if dim in (own := self.fields[name]).dims}
+    def _ask_steps(self, dim: str) -> tuple[set[str], str | None, list[int]]:
+        """The names of its labels and of its leader, and the steps that it has published."""
+        along = {n: info for n, info in self.group.arrays.items() if dim in self.fields[n].dims}
         if not along:
-            return
+            return set(), None, []
         # Its members go at their own pace.
         has_members = bool(self.group.groups) and declares_members(self.group)
         listing = (replace(self.group, groups={}) if has_members else self.group).listing()
-        labels = _native.labels_of(listing, dim)
-        self.step_labels = {name for name, own in along.items() if own.id in labels}
-        variables = [own for name, own in along.items() if name not in self.step_labels]
-        variables.sort(key=lambda own: own.info.late)
-        self.leader = next((own for own in variables if own.info.spec.order == dim), None)
-        if variables and not self.leader and dim in along:
-            self.leader = along[dim]
-        if self.leader:
-            self.published = steps_in(_native.GroupSteps.along(listing, dim).published)
+        ids = _native.labels_of(listing, dim)
+        labels = {name for name, info in along.items() if info.id in ids}
+        variables = sorted(along.keys() - labels, key=lambda name: (along[name].late, name))
+        leaders = [name for name in variables if along[name].spec.order == dim]
+        leaders += [dim] if variables and dim in along else []
+        if not leaders:
+            return labels, None, []
+        return labels, leaders[0], steps_in(_native.GroupSteps.along(listing, dim).published)
+
+    def find_steps(self, dim: str, known: dict[Any, Any]) -> None:
+        """Most parts are alike, and share one answer through `known`."""
+        key: Any = self
+        if not self.group.groups:
+            stored = self.group.attributes
+            said = [item for item in stored.items() if item[0].startswith(("upwell:", *_LABELLING))]
+            key = *said, *((name, self.fields[name].progress()) for name in self.group.arrays)
+        found = known.get(key) or known.setdefault(key, self._ask_steps(dim))
+        self.step_labels, leader, self.published = found
+        self.leader = self.fields.get(leader)
 
 
 def declares_members(group: Contents) -> bool:
@@ -168,9 +188,9 @@ class Forecast:
             if members is None:
                 cycle.counted = [parts[whole[len(group.name) + 1 :]] for whole in counted]
                 cycle.count = _native.declarations_in(group.attributes).cycle_member_count
-        found.dim = found._steps_dim()
+        found.dim, known = found._steps_dim(), dict[Any, Any]()
         for part in found.parts():
-            part.find_steps(found.dim)
+            part.find_steps(found.dim, known)
         return found
 
     def parts(self) -> list[Part]:

@@ -12,16 +12,18 @@ from upwell._keys import Indices
 from upwell._session import Session
 from upwell._spec import make_spec
 from upwell._views.joined import Joined
-from upwell._views.view import Fixed, View, open_view
+from upwell._views.view import Fixed, View, block_of, open_view
 from upwell.errors import NotFound
+
+CHUNK_BYTES = 256 << 10  # A file or a request for less would cost more than its cells.
 
 
 def _spec(view: View, name: str) -> _native.ArraySpec:
     own = view.variables[name]
-    form = own.form
+    form, chunks = own.form, block_of(own, CHUNK_BYTES)
     notes = {"attributes": [*form.attrs]} | ({"text": True} if name in view.texts else {})
     spec = make_spec(
-        join(view.name, name), own.shape, form.dtype, chunks=own.chunks or None, dims=own.dims,
+        join(view.name, name), own.shape, form.dtype, chunks=chunks or None, dims=own.dims,
         order=view.dim if view.dim in own.dims else None, fill_value=form.missing,
         attrs=form.attrs, notes=notes,
     )  # fmt: skip

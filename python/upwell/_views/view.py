@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 
 from upwell import _attributes, _native
 from upwell._agreement import labels_among, outline
+from upwell._blocks import grown
 from upwell._fills import NOT_A_TIME
 from upwell._session import Session
 from upwell._steps import stale_steps, steps_in
@@ -59,6 +61,17 @@ class View:
     texts: set[str]  # The variables that were given as text of any length.
 
 
+def block_of(variable: Joined | Fixed, goal_bytes: int) -> list[int]:
+    """Small chunks share a block, first with those of other members."""
+    lengths = dict(enumerate(variable.chunks))
+    if isinstance(variable, Joined):
+        axes = sorted(variable.placing, key=lambda axis: variable.dims[axis] == "member")
+        unit, shape = [lengths[a] for a in axes], [variable.shape[a] for a in axes]
+        inner_bytes = math.prod(lengths[a] for a in variable.inner) * variable.form.dtype.itemsize
+        lengths |= zip(axes, grown(unit, shape, inner_bytes, goal_bytes), strict=True)
+    return [*lengths.values()]
+
+
 def _fixed(name: str, dims: Sequence[str], cells: Any, attrs: dict[str, Any]) -> Fixed:
     cells = np.asarray(cells)
     return Fixed(Form(name, cells.dtype, attrs, attrs.get("_FillValue")), tuple(dims), cells)
@@ -89,8 +102,9 @@ class _Builder:
         self._texts: set[str] = set()
         self._bounds = line.label.text("bounds") if line.label and line.has_dates else None
         self._unit_ns = 0  # Of the valid times.
-        self._places = functools.cache(self._places_at)
-        self._runs = functools.cache(self._runs_at)
+        levels = range(len(self._levels))
+        self._places = {at: self._places_at(*at) for at in itertools.product(levels, (False, True))}
+        self._runs = [*map(self._runs_at, levels)]
 
     def _times(self, name: str, dims: list[str], ticks: Any, role: str, dated: bool = True) -> None:
         line, ticks = self._line, np.asarray(ticks, np.int64)
@@ -192,7 +206,7 @@ class _Builder:
         """A variable of which each part has its own."""
         present, steps = [*filter(None, fields)], self._forecast.dim
         has_steps = steps in present[-1].dims
-        places, hidden, restarts = self._places(level, has_steps), {}, []
+        places, hidden, restarts = self._places[level, has_steps], {}, []
         axis = present[-1].dims.index(steps) if has_steps else None
         for part, field in enumerate(fields if has_steps else ()):
             info = field.info if field and field.info.order_dim == axis else None
@@ -202,7 +216,7 @@ class _Builder:
         guard = None
         if has_steps and self._source.session.snapshot is None:
             arrays = [field.id if field else 0 for field in fields]
-            guard = Guard(self._source.session, self._runs(level), arrays, restarts)
+            guard = Guard(self._source.session, self._runs[level], arrays, restarts)
         unit_ns = self._unit_ns if name == self._bounds else 0
         form = common_form(name, present, has_gaps=False, unit_ns=unit_ns)
         joined = replace(self._joined(form, fields, places, level), hidden=hidden, guard=guard)
@@ -220,7 +234,7 @@ class _Builder:
         is_needed = len(copies) > 1 or last.dims == (name,)
         if is_needed and (cells := grids.agreed_values(self._source, form, copies)) is not None:
             return Fixed(form, last.dims, cells)
-        shown = self._joined(form, [last], self._places(_TOP, False), _TOP)
+        shown = self._joined(form, [last], self._places[_TOP, False], _TOP)
         shown.groups = [last.name.rpartition("/")[0]]
         if len(copies) > 1:
             self._large[name] = shown

@@ -7,11 +7,9 @@ import numpy as np
 import xarray as xr
 from xarray.core.indexing import LazilyIndexedArray
 
-from upwell._blocks import grown
 from upwell._fills import has_time_units
 from upwell._session import Session
-from upwell._views.joined import Joined
-from upwell._views.view import Fixed, View, open_view
+from upwell._views.view import View, block_of, open_view
 from upwell._xarray import hooks
 from upwell._xarray.dates import as_dates
 from upwell._xarray.view_cells import ViewCells
@@ -48,28 +46,15 @@ def _as_set(names: Any) -> set[str]:
     return set() if names is None else {names} if isinstance(names, str) else set(names)
 
 
-def _blocks(variable: Joined | Fixed) -> dict[str, int]:
-    """Small chunks share a block of dask's, first with those of other members."""
-    lengths = dict(zip(variable.dims, variable.chunks, strict=True))
-    if isinstance(variable, Joined):
-        dims = sorted((variable.dims[a] for a in variable.placing), key=lambda d: d == "member")
-        sizes = dict(zip(variable.dims, variable.shape, strict=True))
-        inner_cells = int(np.prod([variable.chunks[axis] for axis in variable.inner]))
-        inner_bytes = inner_cells * variable.form.dtype.itemsize
-        own = grown(
-            [lengths[d] for d in dims], [sizes[d] for d in dims], inner_bytes, DASK_BLOCK_BYTES
-        )
-        lengths |= zip(dims, own, strict=True)
-    return lengths
-
-
 def variables_of(view: View, options: dict[str, Any]) -> dict[str, xr.Variable]:
     hooks.watch_chunking()
     variables = {}
     for name, own in view.variables.items():
         dtype, attrs = np.dtype(object) if name in view.texts else own.form.dtype, own.form.attrs
         cells: Any = _Cells(view.source, own, dtype)
-        encoding = {"preferred_chunks": _blocks(own)}
+        encoding = {
+            "preferred_chunks": dict(zip(own.dims, block_of(own, DASK_BLOCK_BYTES), strict=True))
+        }
         variables[name] = xr.Variable(own.dims, LazilyIndexedArray(cells), attrs, encoding)
         if has_time_units(attrs) and dtype.kind in "iuf":
             variables[name] = as_dates(name, variables[name], cells, attrs, options)
