@@ -20,14 +20,20 @@ std::uint64_t BitsOf(const Range& cells, std::int64_t chunk_length) {
 
 Sketch Sketch::Of(const Layout& layout, const Box& box) {
   if (box.rank() != layout.rank) return Of(StepSpan::Whole());
-  Sketch footprint = Of({box[layout.order_dim].start, box[layout.order_dim].stop});
+  Sketch sketch = Of({box[layout.order_dim].start, box[layout.order_dim].stop});
   for (int dim = 0, place = 0; dim < layout.rank; ++dim) {
     if (dim == layout.order_dim) continue;
-    std::uint64_t& word = footprint.tiles[place % footprint.tiles.size()];
-    if (place++ < std::ssize(footprint.tiles)) word = 0;
+    std::uint64_t& word = sketch.tiles[place % sketch.tiles.size()];
+    if (place++ < std::ssize(sketch.tiles)) word = 0;
     word |= BitsOf(box[dim], layout.chunk_shape[dim]);
   }
-  return footprint;
+  return sketch;
+}
+
+Sketch Sketch::Of(const Layout& layout, std::span<const Box> boxes) {
+  Sketch sketch;
+  for (const Box& box : boxes) sketch.Add(Of(layout, box));
+  return sketch;
 }
 
 void Sketch::Add(const Sketch& other) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 
 #include "grid/layout.h"
 #include "log/step_span.h"
@@ -16,9 +17,12 @@ struct Sketch {
   static constexpr int kBits = 64;
   static constexpr Tiles kAllTiles = {UINT64_MAX, UINT64_MAX, UINT64_MAX, UINT64_MAX};
 
+  constexpr Sketch() = default;
+  constexpr Sketch(StepSpan its_steps, Tiles its_tiles) : steps(its_steps), tiles(its_tiles) {}
   static constexpr Sketch Of(StepSpan steps) { return {steps, kAllTiles}; }
   // Takes any box.
   static Sketch Of(const Layout& layout, const Box& box);
+  static Sketch Of(const Layout& layout, std::span<const Box> boxes);
 
   void Add(const Sketch& other);
   bool Covers(const Sketch& other) const;

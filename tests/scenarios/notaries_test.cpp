@@ -325,12 +325,15 @@ TEST_F(Notaries, AWriteOutdatesOnlyTheChunksInLineWithIt) {
 
 // Rows stand for an ensemble's members, and columns for its fields.
 TEST_F(Notaries, AFieldOfAllMembersIsThereOnceTheOneThatLagsHasWrittenIt) {
-  Edit(edit::Resize{scenario.array.id, {4, 10, 16}});
-  scenario.array.NoteLength(4, scenario.testbed.witness.Tick());
-  Write({{1, 2}, {0, 10}, {0, 16}});
-  Write({{2, 4}, {0, 8}, {0, 16}});
+  Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
+  scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
+  Write({{2, 3}, {0, 8}, {0, 16}});
+  Edit(edit::Publish{scenario.array.id, 2});  // Settles it, as a member's next step would.
   Fetch({{2, 3}, {0, 10}, {0, 2}});
-  for (std::int64_t x = 0; x < 16; x += 2) Write({{2, 3}, {8, 10}, {x, x + 2}});
+  for (std::int64_t x = 0; x < 16; x += 2) {
+    world.RunFor(10ms);
+    Write({{2, 3}, {8, 10}, {x, x + 2}});
+  }
   EXPECT_TRUE(IsThere());
   EXPECT_EQ(Finish(), "");
 }

@@ -13,16 +13,10 @@ namespace {
 // However small a slice is, a node may have to load whole chunks for it.
 constexpr std::int64_t kMostCreditPerHit = 8;
 
-Sketch SketchOf(const Boxes& boxes, const Layout& layout) {
-  Sketch chunks;
-  for (const Box& box : boxes) chunks.Add(Sketch::Of(layout, box));
-  return chunks;
-}
-
 }  // namespace
 
 Slice::Slice(Boxes of, const Layout& layout)
-    : boxes(std::move(of)), bytes(BytesOf(layout, boxes)), chunks(SketchOf(boxes, layout)) {}
+    : boxes(std::move(of)), bytes(BytesOf(layout, boxes)), chunks(Sketch::Of(layout, boxes)) {}
 
 void SliceQueue::Enter(std::uint64_t this_process) {
   if (std::exchange(process, this_process) == this_process || Sabotaged("inherit-slices")) return;

@@ -63,15 +63,13 @@ Task<Status> JointRead::Piece::FillAt(Client& client, Version at, const OneRun& 
 
 Task<bool> JointRead::Piece::IsCurrent(Client& client) const {
   if (reader->snapshot()) co_return true;
-  const int order = reader->layout().order_dim;
-  StepSpan steps;
-  for (const Box& box : boxes) steps.Add({box[order].start, box[order].stop});
+  const Sketch chunks = Sketch::Of(reader->layout(), boxes);
   const std::int64_t breadth = BreadthOf(reader->array()->facts()->entry);
   std::shared_ptr<const Panel> panel;
   Version oldest = kLatest;
   for (const Share& share : buffer->shares) {
     const Attestation& said = share.history.attested;
-    if (!said.panel || (panel && panel != said.panel) || steps.stop > said.settled_steps ||
+    if (!said.panel || (panel && panel != said.panel) || chunks.steps.stop > said.settled_steps ||
         said.breadth != breadth) {
       co_return false;
     }
@@ -79,9 +77,9 @@ Task<bool> JointRead::Piece::IsCurrent(Client& client) const {
     oldest = std::min(oldest, said.version);
   }
   if (!panel) co_return false;
-  const Question question{panel, reader->array_id(), steps};
+  const Question question{panel, reader->array_id(), chunks};
   const Testimony testimony = co_await client.notaries().Ask(question);
-  co_return testimony.Confirms(panel->card.id(), oldest, steps);
+  co_return testimony.Confirms(panel->card.id(), oldest, chunks);
 }
 
 Task<> JointRead::Guess(Client& client) {
