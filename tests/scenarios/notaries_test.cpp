@@ -329,6 +329,7 @@ TEST_F(Notaries, AFieldOfAllMembersIsThereOnceTheOneThatLagsHasWrittenIt) {
   scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
   Write({{2, 3}, {0, 8}, {0, 16}});
   Edit(edit::Publish{scenario.array.id, 2});  // Settles it, as a member's next step would.
+  TimeRead({{2, 3}, {0, 1}, {0, 1}});         // The reader learns of the step.
   Fetch({{2, 3}, {0, 10}, {0, 2}});
   for (std::int64_t x = 0; x < 16; x += 2) {
     world.RunFor(10ms);
