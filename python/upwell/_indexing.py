@@ -159,7 +159,11 @@ def _plan(key: ParsedKey, points: dict[int, Indices], point_shape: Sequence[int]
 
 def _distinct(columns: list[Indices]) -> tuple[list[Indices], Indices]:
     """The distinct points in order, and where each given point stands among them."""
-    order = np.lexsort(columns[::-1])
+    ends = [int(column.max(initial=0)) + 1 for column in columns]
+    if math.prod(ends) <= np.iinfo(np.intp).max:
+        order = np.argsort(np.ravel_multi_index(columns, ends))
+    else:
+        order = np.lexsort(columns[::-1])  # It takes ten times as long.
     ordered = [column[order] for column in columns]
     is_new = np.ones(len(order), bool)
     is_new[1:] = np.any([np.diff(column) != 0 for column in ordered], axis=0)

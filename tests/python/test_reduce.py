@@ -244,6 +244,31 @@ def test_scattered_points_come_right_and_alone(store, name, dtype):
         np.testing.assert_array_equal(array.oindex[time, lat[:9], lon[:7]], outer)
 
 
+@pytest.mark.parametrize("dtype", ["float32", "int8", "U3"])
+def test_observations_at_scattered_steps_come_right(store, name, dtype):
+    rng = np.random.default_rng(5)
+    cells = rng.integers(0, 100, (19, 70, 90)).astype(dtype)
+    array = store.create_array(name, cells.shape, dtype, dims=DIMS, chunks=(8, 32, 50))
+    array[...] = cells
+    for count in (2, 30, 500):
+        time, lat, lon = (rng.integers(0, length, count) for length in cells.shape)
+        for key in [(time, lat, lon), (time, 3, lon), (time, lat), (time, np.s_[::9], lon)]:
+            np.testing.assert_array_equal(array[key], cells[key])
+
+
+def test_observations_may_lie_around_a_dropped_step_but_not_in_it(store, name):
+    cells = np.arange(8 * 300 * 300).reshape(8, 300, 300)
+    array = store.create_array(name, cells.shape, cells.dtype, dims=DIMS, chunks=cells.shape)
+    array[...] = cells
+    around = ([0, 1, 1, 6, 6, 7], [0, 299, 5, 7, 200, 100], [299, 0, 9, 150, 3, 3])
+    reader = upwell.connect(store.address)[name]
+    array.drop(time=slice(3, 5))
+    for _ in ("before it knows of the drop", "after"):
+        np.testing.assert_array_equal(reader[around], cells[around])
+    with pytest.raises(upwell.Dropped):
+        reader[[0, 1, 1, 4, 6, 7], *around[1:]]
+
+
 ENCODINGS = [
     ("f4", {}),
     ("f4", {"_FillValue": np.float32(1e20)}),

@@ -56,9 +56,9 @@ def _as_points(key: tuple[Any, ...]) -> tuple[tuple[Any, ...], Arrange]:
     items: list[Any] = list(lists)
     sliced = []  # Axes of the result.
     for dim, indices in enumerate(lists):
-        axis, steps = int(np.argmax(indices.shape)), np.unique(np.diff(indices.ravel()))
+        axis, steps = int(np.argmax(indices.shape)), np.diff(indices.ravel())
         alone = sum(other.shape[axis] > 1 for other in lists) == 1
-        if alone and indices.size == shape[axis] and len(steps) == 1 and steps[0] > 0:
+        if alone and indices.size == shape[axis] > 1 and 0 < steps.min() == steps.max():
             items[dim] = slice(indices.min(), indices.max() + 1, steps[0])
             sliced.append(axis)
     key = tuple(i if isinstance(i, slice) else i.squeeze(tuple(sliced)) for i in items)

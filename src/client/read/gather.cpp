@@ -24,8 +24,8 @@ void Widen(Box& bounds, const Box& box) {
 
 }  // namespace
 
-std::unique_ptr<Gather> Gather::Of(const Layout& layout, std::span<const Box> boxes,
-                                   std::byte* out) {
+std::unique_ptr<Gather> Gather::Of(const Layout& layout, std::span<const Box> boxes, std::byte* out,
+                                   Steps steps) {
   const auto is_sound = [&](const Box& box) {
     return box.rank() == layout.rank && std::ranges::all_of(box, [](const Range& range) {
              return range.start >= 0 && range.stop > range.start && range.stop <= kMaxExtent &&
@@ -41,8 +41,7 @@ std::unique_ptr<Gather> Gather::Of(const Layout& layout, std::span<const Box> bo
     const Range& first = boxes.front()[d];
     if (std::ranges::all_of(boxes, [&](const Box& box) { return box[d] == first; })) {
       cells_per_cut *= std::min(first.count(), (layout.chunk_shape[d] - 1) / first.step + 1);
-    } else if (d != layout.order_dim &&
-               std::ranges::all_of(boxes, [&](const Box& box) { return box[d].count() == 1; })) {
+    } else if (std::ranges::all_of(boxes, [&](const Box& box) { return box[d].count() == 1; })) {
       dims |= 1U << d;
     } else {
       return nullptr;
@@ -51,11 +50,13 @@ std::unique_ptr<Gather> Gather::Of(const Layout& layout, std::span<const Box> bo
   if (dims == 0 || cells_per_cut > kMaxCellsPerCut) return nullptr;
   auto gather = std::make_unique<Gather>(layout, boxes, out, dims);
   gather->MakeBundles(
-      std::max<std::int64_t>(1, kMaxPieceBytes / cells_per_cut / layout.cell_bytes()));
+      std::max<std::int64_t>(1, kMaxPieceBytes / cells_per_cut / layout.cell_bytes()), steps);
+  // Steps that share no chunks do better as boxes, which helpers and excerpts can serve.
+  if (gather->has_several_steps() && 2 * gather->boxes_.size() > boxes.size()) return nullptr;
   return gather;
 }
 
-void Gather::MakeBundles(std::size_t max_points) {
+void Gather::MakeBundles(std::size_t max_points, Steps steps) {
   const Box first_chunk = layout_.BoxOf({});
   const Coords pitches = Placement(first_chunk, first_chunk).strides;
   const std::int64_t cells_per_point = points_.front().cell_count();
@@ -67,7 +68,8 @@ void Gather::MakeBundles(std::size_t max_points) {
     for (int d = 0; d < layout_.rank; ++d) {
       if ((dims_ >> d & 1U) == 0) continue;
       point[d] = {point[d].start, point[d].start + 1};
-      tile[d] = point[d].start / layout_.chunk_shape[d];
+      const bool apart = steps == Steps::kApart && d == layout_.order_dim;
+      tile[d] = apart ? point[d].start : point[d].start / layout_.chunk_shape[d];
       in_chunk += point[d].start % layout_.chunk_shape[d] * pitches[d];
     }
     const auto [slot, is_new] = filling.try_emplace(tile);

@@ -29,6 +29,39 @@ Status Check(const ArrayEntry& entry, std::span<const Box> boxes, Version shape_
   return {};
 }
 
+Task<Result<ReadInfo>> ReadOwnLayout(Client& client, Reader& reader, std::span<const Box> boxes,
+                                     Gather* gather, std::span<std::byte> out, ReadOptions options,
+                                     MonotonicTime began) {
+  // Points are checked, and count against the limit, as the bundles that are asked for.
+  UPWELL_CO_LET(facts, co_await Admit(client, reader, gather ? gather->boxes() : boxes,
+                                      Version{options.shape_version}));
+  const ArrayEntry& entry = facts->entry;
+  UPWELL_CO_TRY(CheckRoom(entry, boxes, std::ssize(out)));
+  if (out.empty()) co_return ReadInfo{};
+
+  // The model follows sequences of single boxes. Owners find the sweeps of sparse points by
+  // themselves.
+  const bool few = boxes.size() <= kMaxModelledBoxes;
+  for (const Box& box : boxes.first(few ? boxes.size() - 1 : 0))
+    reader.NoteRead(box, entry.spec.shape, began);
+  const std::optional<Box> modelled = few      ? boxes.back()
+                                      : gather ? gather->DenseBounds()
+                                               : std::nullopt;
+  const Hint hint = modelled ? reader.BeforeRead(*modelled, entry.spec.shape, began) : Hint{};
+  ReadBuffer buffer = gather
+                          ? ReadBuffer(reader.layout(), gather->boxes(), *gather, gather->Pieces())
+                          : ReadBuffer(reader.layout(), boxes, out.data());
+  UPWELL_CO_TRY(co_await Fetch(client, reader, buffer, hint, options));
+  const MonotonicTime ended = Now();
+  if (modelled) {
+    reader.AfterRead(buffer.slowest, ended - began, ended);
+  }
+  const ReadInfo info{.tier = Raw(buffer.slowest)};
+  reader.Count(info, ended - began, std::ssize(out), buffer.retries);
+  reader.ReportWaits(client);
+  co_return info;
+}
+
 }  // namespace
 
 Status CheckRoom(const ArrayEntry& entry, std::span<const Box> boxes, std::int64_t room) {
@@ -72,35 +105,15 @@ Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box>
       co_return *std::move(read);
     }
   }
-  // Points are checked, and count against the limit, as the bundles that are asked for.
-  const auto gather = boxes.size() > 1 ? Gather::Of(reader.layout(), boxes, out.data()) : nullptr;
-  UPWELL_CO_LET(facts,
-                co_await Admit(client, reader, gather ? gather->boxes() : boxes, shape_version));
-  const ArrayEntry& entry = facts->entry;
-  UPWELL_CO_TRY(CheckRoom(entry, boxes, std::ssize(out)));
-  if (out.empty()) co_return ReadInfo{};
-
-  // The model follows sequences of single boxes. Owners find the sweeps of sparse points by
-  // themselves.
-  const bool few = boxes.size() <= kMaxModelledBoxes;
-  for (const Box& box : boxes.first(few ? boxes.size() - 1 : 0))
-    reader.NoteRead(box, entry.spec.shape, began);
-  const std::optional<Box> modelled = few      ? boxes.back()
-                                      : gather ? gather->DenseBounds()
-                                               : std::nullopt;
-  const Hint hint = modelled ? reader.BeforeRead(*modelled, entry.spec.shape, began) : Hint{};
-  ReadBuffer buffer = gather
-                          ? ReadBuffer(reader.layout(), gather->boxes(), *gather, gather->Pieces())
-                          : ReadBuffer(reader.layout(), boxes, out.data());
-  UPWELL_CO_TRY(co_await Fetch(client, reader, buffer, hint, options));
-  const MonotonicTime ended = Now();
-  if (modelled) {
-    reader.AfterRead(buffer.slowest, ended - began, ended);
-  }
-  const ReadInfo info{.tier = Raw(buffer.slowest)};
-  reader.Count(info, ended - began, std::ssize(out), buffer.retries);
-  reader.ReportWaits(client);
-  co_return info;
+  const auto bundle = [&](Gather::Steps steps) {
+    return boxes.size() > 1 ? Gather::Of(reader.layout(), boxes, out.data(), steps) : nullptr;
+  };
+  auto gather = bundle(Gather::Steps::kTogether);
+  const auto read =
+      co_await ReadOwnLayout(client, reader, boxes, gather.get(), out, options, began);
+  if (read.code() != Code::kDropped || !gather || !gather->has_several_steps()) co_return read;
+  gather = bundle(Gather::Steps::kApart);
+  co_return co_await ReadOwnLayout(client, reader, boxes, gather.get(), out, options, began);
 }
 
 }  // namespace upwell
