@@ -237,7 +237,7 @@ class _Dataset:
             ):
                 part = [taken[span] for taken, span in zip(one.taken, box, strict=True)]
                 yield variable.encode(
-                    read_cells(array, variable.info, self._stored(variable, part))
+                    read_cells(self.query, array, variable.info, self._stored(variable, part))
                 )
 
 

@@ -143,11 +143,15 @@ def count_in(steps: range, run: range) -> int:
     return before(run.stop) - before(run.start)
 
 
-def read_cells(array: _native.Array, info: _native.ArrayInfo, taken: list[range]) -> NDArray[Any]:
-    """Raises ShapeChanged if the array has grown or been restarted since `info` was listed."""
+def read_cells(
+    query: Query, array: _native.Array, info: _native.ArrayInfo, taken: list[range]
+) -> NDArray[Any]:
+    """Raises ShapeChanged if the array has grown or been restarted since `info` was listed. Growth
+    takes a barrier to see, so after recalled listings that is left to their own check."""
     cells = np.empty([*map(len, taken)], info.spec.dtype)
     box = [(r.start, r[-1] + 1 if r else r.stop, r.step) for r in taken or [range(1)]]
-    array.read(np.array([box], np.int64), cells, info.shape_version)
+    any_steps = query.recalled is not None
+    array.read(np.array([box], np.int64), cells, info.shape_version, any_steps=any_steps)
     return blank(cells, info.spec, taken, stale_steps(info))
 
 

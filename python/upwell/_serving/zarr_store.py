@@ -298,7 +298,7 @@ def _cells(
     array = shared_handle(query.session, info.id)
     with contextlib.suppress(ShapeChanged):
         if not query.address.published:
-            return read_cells(array._native, info, taken)
+            return read_cells(query, array._native, info, taken)
     cells = np.asarray(array[(*(slice(span.start, span.stop) for span in taken), ...)])
     # It may have been withdrawn and written again meanwhile.
     now = query.listed(Contents.fetch, node.name, 0)
