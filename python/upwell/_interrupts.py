@@ -1,6 +1,5 @@
 """Carries Ctrl-C to calls that are blocked in other threads, which get no signals."""
 
-import asyncio
 import contextlib
 import sys
 import threading
@@ -42,6 +41,8 @@ def check() -> None:
 async def in_thread(call: Callable[[], _T]) -> _T:
     """Like `asyncio.to_thread`. But a cancel interrupts the call and waits for its end, so that
     the caller's buffers are its own again."""
+    import asyncio  # Other programs need not wait for it.
+
     abandoned = threading.Event()
 
     def run() -> _T:

@@ -1,8 +1,8 @@
 """The process that serves one moment of an archive to this one, with the nodes' own code."""
 
 import json
-import multiprocessing.connection
 import os
+import select
 import subprocess
 import threading
 import weakref
@@ -63,7 +63,8 @@ class Viewer:
 
     def has_ended(self) -> bool:
         """It writes nothing after its first line, so its output is ready only once it has ended."""
-        return bool(multiprocessing.connection.wait([self._output], timeout=0))
+        (watch := select.poll()).register(self._output, select.POLLIN)
+        return bool(watch.poll(0))
 
     def __reduce__(self) -> tuple[Any, ...]:
         return viewer_at, (self.address,)
