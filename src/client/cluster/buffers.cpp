@@ -22,6 +22,7 @@ namespace {
 constexpr std::size_t kSmallestBytes = kSmallestRecycledBytes;
 constexpr std::size_t kLargestBytes = kLargestRecycledBytes;
 constexpr std::size_t kPageBytes = 4 * kKiB;
+constexpr std::size_t kHugePageBytes = 2 * kMiB;
 // For the whole process, and for one size. Past them, buffers are freed.
 constexpr std::size_t kMaxSpareBytes = 64 * kMiB;
 constexpr std::size_t kMaxSparesOfSize = 32;
@@ -63,22 +64,34 @@ void KeepSpare(std::size_t kind, std::byte* buffer) {
   std::free(buffer);
 }
 
+// Large buffers get huge pages, as NumPy's do. Without them, reading large slices ahead took longer
+// than reading them on demand.
+std::byte* AllocatePages(std::size_t size) {
+  const bool huge = size >= 2 * kHugePageBytes;
+  void* buffer = nullptr;  // conda-forge's jemalloc lacks `aligned_alloc`.
+  if (posix_memalign(&buffer, huge ? kHugePageBytes : kPageBytes, size) != 0) return nullptr;
+  if (huge) madvise(buffer, size, MADV_HUGEPAGE);
+  return static_cast<std::byte*>(buffer);
+}
+
 // Sizes that are no longer asked for make room here, and not when a reader lets go of its cells.
 std::byte* AllocateFresh(std::size_t kind, std::size_t size) {
   for (std::size_t i = 0; i < kKinds && spare_bytes > kMaxSpareBytes / 2; ++i)
     std::free(TakeSpare(next_to_trim++ % kKinds));
-  void* buffer = nullptr;  // conda-forge's jemalloc lacks `aligned_alloc`.
-  if (posix_memalign(&buffer, kPageBytes, CapacityOf(kind)) != 0) return nullptr;
+  std::byte* buffer = AllocatePages(CapacityOf(kind));
+  if (buffer == nullptr) return nullptr;
   // One call maps the pages several times as fast as a fault for each does.
   madvise(buffer, size, MADV_POPULATE_WRITE);
-  return static_cast<std::byte*>(buffer);
+  return buffer;
 }
 
 }  // namespace
 
 std::shared_ptr<std::byte> AllocateCells(std::size_t size) {
   if (size < kSmallestBytes || size > kLargestBytes) {
-    auto* cells = static_cast<std::byte*>(std::malloc(std::max<std::size_t>(size, 1)));
+    std::byte* cells = size > kLargestBytes
+                           ? AllocatePages(size)
+                           : static_cast<std::byte*>(std::malloc(std::max<std::size_t>(size, 1)));
     return cells != nullptr ? std::shared_ptr<std::byte>(cells, std::free) : nullptr;
   }
   const std::size_t kind = KindOf(size);
