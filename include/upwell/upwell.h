@@ -70,6 +70,8 @@ class Stream {
   // that was not declared is read too. One that is passed over some dozens of times is forgotten.
   Result<Block> Take(std::span<const Box> boxes, FreshShape shape = FreshShape::kNone) const;
   void NextAsync(std::function<void(Result<Block>)> done) const;
+  void TakeAsync(std::span<const Box> boxes, FreshShape shape,
+                 std::function<void(Result<Block>)> done) const;
   // The same, if the block is already there. Otherwise it changes nothing. Waits 2 ms at most.
   std::optional<Block> TakeReady(FreshShape shape = FreshShape::kNone,
                                  std::span<const Box> boxes = {}) const;
