@@ -21,7 +21,6 @@ constexpr std::int64_t kMaxBatchedReadBytes = 8 * kMiB;
 // Past either, the next read waits for the oldest.
 constexpr std::int64_t kMaxBytesUnderWay = 64 * kMiB;
 constexpr std::size_t kMaxReadsUnderWay = 256;
-constexpr Duration kSignalPeriod = 50ms;
 
 // The read shares its cells, so it may be abandoned.
 struct Begun {
@@ -43,15 +42,6 @@ std::optional<Begun> Begin(const Array& array, nb::handle key, bool sees_restart
   array.ReadAsync(index->box, std::span(cells.get(), bytes), index->Options(*info, sees_restarts),
                   [cells, done](const Result<ReadInfo>& read) { done->set_value(read.status()); });
   return begun;
-}
-
-Status Await(std::future<Status>& outcome) {
-  if (outcome.wait_for(0s) == std::future_status::ready) return outcome.get();
-  const WithoutGil unlocked;
-  while (outcome.wait_for(kSignalPeriod) != std::future_status::ready) {
-    if (SignalRaised()) return {Code::kCancelled, "interrupted"};
-  }
-  return outcome.get();
 }
 
 // Each read is an array with the arguments of its `read_plain`. None stands for one that must be

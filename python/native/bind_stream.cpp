@@ -5,6 +5,7 @@
 #include "bindings.h"
 #include "blocking.h"
 #include "cells.h"
+#include "client/cluster/retry.h"
 #include "plain_index.h"
 #include "upwell/upwell.h"
 
@@ -12,6 +13,8 @@ namespace upwell::python {
 namespace {
 
 namespace nb = nanobind;
+
+constexpr std::size_t kMaxTakesUnderWay = 256;  // Past that, the next waits for the oldest.
 
 // Its plain indices are for one thread at a time.
 class IndexStream {
@@ -47,6 +50,19 @@ class IndexStream {
     return nb::borrow<nb::any>(AdoptCells(dtype, shape, CellsOf(BoxesOf(boxes), fresh)));
   }
 
+  std::future<Result<Stream::Block>> BeginTake(nb::handle boxes, FreshShape fresh) const {
+    const std::vector<Box> block = BoxesOf(boxes);
+    const auto done = std::make_shared<std::promise<Result<Stream::Block>>>();
+    auto outcome = done->get_future();
+    if (auto ready = stream_.TakeReady(fresh, block)) {
+      done->set_value(*std::move(ready));
+    } else {
+      stream_.TakeAsync(block, fresh,
+                        [done](Result<Stream::Block> taken) { done->set_value(std::move(taken)); });
+    }
+    return outcome;
+  }
+
  private:
   // It keeps the GIL if the block is there: getting that back from a busy thread takes far longer.
   std::shared_ptr<std::byte> CellsOf(std::span<const Box> boxes, FreshShape fresh) const {
@@ -58,6 +74,28 @@ class IndexStream {
   Stream stream_;
   std::deque<PlainIndex> declared_;
 };
+
+// Each take is a stream with the first three arguments of its `take_boxes`. Those that are not
+// there are fetched together. None stands for one that has failed, but a failure that may have
+// taken the whole timeout is thrown.
+nb::typed<nb::list, nb::any> TakeEach(const nb::list& takes, FreshShape fresh) {
+  nb::list results;
+  std::deque<std::future<Result<Stream::Block>>> under_way;
+  const auto finish_oldest = [&] {
+    const Result<Stream::Block> block = Await(under_way.front());
+    if (MayPass(block.code())) Check(block.status());
+    const nb::object take = takes[results.size()];
+    const auto shape = nb::cast<std::vector<std::int64_t>>(take[3]);
+    results.append(block.ok() ? AdoptCells(take[2], shape, block->cells) : nb::none());
+    under_way.pop_front();
+  };
+  for (const nb::handle take : takes) {
+    under_way.push_back(nb::cast<const IndexStream&>(take[0]).BeginTake(take[1], fresh));
+    if (under_way.size() > kMaxTakesUnderWay) finish_oldest();
+  }
+  while (!under_way.empty()) finish_oldest();
+  return results;
+}
 
 }  // namespace
 
@@ -79,6 +117,9 @@ void BindStream(nb::module_& module) {
       .def("take", &IndexStream::Take)
       .def("declare_boxes", &IndexStream::DeclareBoxes)
       .def("take_boxes", &IndexStream::TakeBoxes);
+  module.def("take_each", TakeEach,
+             nb::sig("def take_each(takes: list[tuple[Stream, object, object, object]], fresh: "
+                     "FreshShape, /) -> list[typing.Any]"));
 }
 
 }  // namespace upwell::python

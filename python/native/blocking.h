@@ -3,6 +3,9 @@
 
 #include <utility>
 
+#include <future>
+
+#include "base/time.h"
 #include "upwell/result.h"
 
 namespace upwell::python {
@@ -46,6 +49,17 @@ auto Blocking(Outcome (Self::*method)(Args...) const) {
   return [method](const Self& self, Args... args) {
     return Block([&] { return (self.*method)(args...); });
   };
+}
+
+// The outcome of an asynchronous call. It keeps the GIL if that is there.
+template <typename Outcome>
+Outcome Await(std::future<Outcome>& outcome) {
+  if (outcome.wait_for(0s) == std::future_status::ready) return outcome.get();
+  const WithoutGil unlocked;
+  while (outcome.wait_for(50ms) != std::future_status::ready) {
+    if (SignalRaised()) return Status(Code::kCancelled, "interrupted");
+  }
+  return outcome.get();
 }
 
 }  // namespace upwell::python

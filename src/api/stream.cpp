@@ -56,12 +56,17 @@ Result<std::vector<Stream::Block>> Stream::TakeArrived() const {
 }
 
 void Stream::NextAsync(std::function<void(Result<Block>)> done) const {
-  const auto ticket = state_->ahead.ClaimNext(BootTime());
+  TakeAsync({}, FreshShape::kNone, std::move(done));
+}
+
+void Stream::TakeAsync(std::span<const Box> boxes, FreshShape shape,
+                       std::function<void(Result<Block>)> done) const {
+  const auto ticket = state_->ahead.ClaimNext(BootTime(), boxes);
   if (!ticket.ok()) return done(ticket.status());
   state_->array->cluster->RunAsync(
       state_->fetcher,
-      [state = state_, ticket = *ticket](Client& client) {
-        return state->ahead.Take(client, ticket, FreshShape::kNone);
+      [state = state_, ticket = *ticket, shape](Client& client) {
+        return state->ahead.Take(client, ticket, shape);
       },
       std::move(done));
 }

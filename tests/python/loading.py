@@ -9,14 +9,14 @@ from upwell._xarray.cells import Delivery
 @functools.cache
 def foreseen():
     """From now on, gets an entry for each read of this process that was announced beforehand."""
-    reads, take = [], Delivery.take
+    reads, take, take_each = [], Delivery.take, Delivery.take_each
 
-    def counted(delivery, label):
-        cells = take(delivery, label)
-        reads.extend([] if cells is None else [label])
-        return cells
+    def counted(taken):
+        reads.extend(True for cells in taken if cells is not None)
+        return taken
 
-    Delivery.take = counted
+    Delivery.take = lambda delivery, read: counted([take(delivery, read)])[0]
+    Delivery.take_each = lambda claims: counted(take_each(claims))
     return reads
 
 

@@ -75,6 +75,33 @@ def test_a_load_refuses_steps_that_have_got_other_times(store, name, url):
         opened.isel(time=3).load()
 
 
+@pytest.mark.parametrize("pick", [{}, {"x": 0}, {"x": [2, 0]}])
+def test_a_stream_takes_the_variables_of_a_sample_together(url, lone_reads, pick):
+    data, picks = forecast(300), [{"time": step} | pick for step in (2, 0, 2)]
+    to_upwell(data, url)
+    for own, sample in zip(picks, xr.open_dataset(url).upwell.stream(picks), strict=True):
+        xr.testing.assert_equal(sample, data.isel(own))
+    assert lone_reads == []
+
+
+def test_such_a_stream_sees_overwrites_drops_and_restarts(store, name, url):
+    data = forecast(3)
+    to_upwell(data, url)
+    streams = [xr.open_dataset(url).upwell.stream([{"time": step}] * 2) for step in (0, 1, 3)]
+    for samples in streams:
+        next(samples)
+    store[f"{name}/v1"].drop(time=slice(0, 1))
+    store[f"{name}/v2"][1] = -1
+    store[name].unpublish(3)
+    earlier = data.isel(time=[3]).assign_coords(time=data.time[3:] - np.timedelta64(1, "h"))
+    to_upwell(earlier, url, append_dim="time")
+    with pytest.raises(upwell.Dropped, match="dropped"):
+        next(streams[0])
+    assert (next(streams[1]).v2 == -1).all()
+    with pytest.raises(upwell.Dropped, match="open the dataset again"):
+        next(streams[2])
+
+
 def test_small_arrays_share_commits(url, monkeypatch):
     commits, usual = [], storing.commit
     monkeypatch.setattr(storing, "commit", lambda *args: commits.append(usual(*args)))

@@ -6,6 +6,7 @@ import contextvars
 import functools
 import traceback
 import weakref
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -25,6 +26,7 @@ from upwell.errors import Dropped, LimitExceeded
 
 Key = indexing.ExplicitIndexer  # xarray's guide for backends documents it, and its subclasses.
 Arrange = Callable[[Any], NDArray[Any]]
+_FRESH = _native.FreshShape.ALL_BUT_STEPS
 
 
 def _pinned(item: Any, extent: int) -> Any:
@@ -101,17 +103,33 @@ class Delivery:
             self._stream.declare_boxes(read.plan.boxes)
             self._waiting.setdefault(read.label, []).append(read)
 
-    def take(self, label: tuple[Any, ...]) -> NDArray[Any] | None:
-        """As fresh as any read, and sees restarts. None if no such read was added."""
+    def claim(self, label: tuple[Any, ...]) -> Read | None:
+        """None if no such read was added."""
         if not (reads := self._waiting.pop(label, None)):
             return None
-        *_, plan, arrange = reads.pop()
+        read = reads.pop()
         if reads:
             self._waiting[label] = reads
-        cells = self._stream.take_boxes(
-            plan.boxes, self.handle.dtype, plan.buffer_shape, _native.FreshShape.ALL_BUT_STEPS
+        return read
+
+    def take(self, read: Read) -> NDArray[Any]:
+        """As fresh as any read, and sees restarts."""
+        plan = read.plan
+        cells = self._stream.take_boxes(plan.boxes, self.handle.dtype, plan.buffer_shape, _FRESH)
+        return read.arrange(plan.result(cells))
+
+    @staticmethod
+    def take_each(claims: Sequence[tuple["Delivery", Read]]) -> list[NDArray[Any] | None]:
+        """The same for several at once, since a busy archive loads nothing ahead. None stands for
+        one that has failed."""
+        results = _native.take_each(
+            [(d._stream, r.plan.boxes, d.handle.dtype, r.plan.buffer_shape) for d, r in claims],
+            _FRESH,
         )
-        return arrange(plan.result(cells))
+        return [
+            None if cells is None else read.arrange(read.plan.result(cells))
+            for (_, read), cells in zip(claims, results, strict=True)
+        ]
 
 
 deliveries = weakref.WeakValueDictionary[int, Delivery]()
@@ -167,8 +185,8 @@ class LazyCells(BackendArray):
     def _read(self, key: Key) -> Any:
         native, guarded = self.handle._native, self.guard is not None
         for delivery in _deliveries():
-            if delivery.handle is self.handle and (taken := delivery.take(_label(key))) is not None:
-                return taken
+            if delivery.handle is self.handle and (read := delivery.claim(_label(key))):
+                return delivery.take(read)
         items, planner, arrange = self._request(key)
         cells = (
             native.read_plain(items, self.handle.dtype, guarded) if planner is plan_numpy else None
@@ -204,22 +222,29 @@ class LazyCells(BackendArray):
 
 
 def read_each(reads: Sequence[tuple[LazyCells, Key]]) -> Early:
-    """Makes the small and plain ones at once, unless they are being delivered."""
-    delivered = {delivery.handle for delivery in _deliveries()}
-    own = [
-        (lazy, key, lazy.pinned(key.tuple)) for lazy, key in reads if lazy.handle not in delivered
-    ]
-    restarts = [lazy.guard and lazy.guard.restarts() for lazy, *_ in own]
-    results = _native.read_each(
+    """Makes those at once that are being delivered, and then the small and plain ones."""
+    delivering = defaultdict[Array, list[Delivery]](list)
+    for delivery in _deliveries():
+        delivering[delivery.handle].append(delivery)
+    claims, delivered, plain = [], [], []
+    for lazy, key in reads:
+        label = _label(key)
+        own = lazy, label, lazy.pinned(key.tuple), lazy.guard and lazy.guard.restarts()
+        if claim := next(((d, r) for d in delivering[lazy.handle] if (r := d.claim(label))), None):
+            claims.append(claim)
+            delivered.append(own)
+        else:
+            plain.append(own)
+    results = Delivery.take_each(claims) + _native.read_each(
         [
             (lazy.handle._native, items, lazy.handle.dtype, bool(lazy.guard))
-            for lazy, _, items in own
+            for lazy, _, items, _ in plain
         ]
     )
     found: Early = {}
-    for (lazy, key, items), before, cells in zip(own, restarts, results, strict=True):
+    for (lazy, label, items, before), cells in zip(delivered + plain, results, strict=True):
         if cells is not None and (not lazy.guard or lazy.holds(items, lazy.guard, before)):
-            found[lazy, _label(key)] = cells
+            found[lazy, label] = cells
     return found
 
 
