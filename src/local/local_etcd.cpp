@@ -64,6 +64,14 @@ Status LocalEtcd::Found() {
   for (const int member : kEveryone) {
     std::filesystem::remove_all(DataDir(member));
     UPWELL_TRY(Start(member, /*founding=*/true));
+    // Before it makes its log, a founder asks each peer that listens. Those that start together
+    // wait a second for each other's answers.
+    UPWELL_TRY(ensemble_.Retry([&] { return AllRunning({member}); },
+                               [&] {
+                                 return fs::exists(DataDir(member) / "member/wal")
+                                            ? Status()
+                                            : Status(Code::kUnavailable, "it has no log yet");
+                               }));
   }
   for (const int member : kEveryone) {
     UPWELL_TRY(ensemble_.AwaitWrite({member}, [&] { return AllRunning(kEveryone); }));
