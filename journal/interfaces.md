@@ -67,6 +67,34 @@ An append after 400,000 steps took 37 ms of the client's processor time, and now
 
 0.4.0 was seen to fetch 1.8 times the stored bytes for a large read of an archive. Now it fetches 135 MB for an array that has 135 MB, also from a slow archive. No change here was aimed at that, and its cause is not known.
 
+## The second round, with notaries
+
+The figures of this section are from a busy machine, with each change alone. They are medians of repeats in one process, unless a range is given.
+
+**Observations.** Points were bundled by chunk only if they had the same steps, so 10,000 observations were 10,000 selections to cut, route and count. They now share a bundle.
+The box around a bundle may include a dropped step that nobody asked for. A read that is refused for that is made again with a bundle for each step.
+Steps that share no chunks stay plain boxes, which helpers and excerpts can serve. Python also sorts the points by one number, in place of a key for each dimension.
+
+| Points | Processor time of the client | Of the nodes |
+| --- | --- | --- |
+| 10,000, through xarray | 22.5 ms, now 7.6 | 46.5 ms, now 12.8 |
+| 300,000 | 615 ms, now 201 | 1,025 ms, now 70 |
+
+**A loader from cold.** One that declared its samples was slower than one that did not, though it read the same 314 MiB. We guessed that chunks were loaded twice, and they were not.
+A busy archive loads nothing for a guess, and the stream then took a sample's variables one after another, while a plain load read them together. The stream now takes them together too.
+It took 2.9 to 3.1 s, and takes 1.74 to 1.80, which is 87 to 90% of the archive's rate. Letting guesses load from a busy archive was not tried, since that rule protects other readers.
+
+**Large slices.** Reading ahead was slower than reading on demand for slices of 15 MB and more. NumPy asks for huge pages, and our buffers did not. They now do from 4 MiB.
+A sweep of 1.4 GB in slices of 15 MB had 160,000 page faults and has 800, and took 1.03 s and takes 0.51. With 52 MB, it took 0.98 s and takes 0.75, against 0.50 to 0.55 on demand, so a reader that never thinks still loses.
+
+**Serving.** A chunk passed two barriers: one for the array's length, and one for the listing that follows the read. That listing shows growth too, so the read now only asks the notaries.
+A point over OPeNDAP took 6.0 to 6.2 ms and takes 3.9. For whole chunks the gain was within the noise.
+
+**Starting a local cluster.** It took 0.6, 1.7 or 2.7 s, by chance. We guessed at etcd's election. But a pause after starting the founders changed little, and pauses between them cured it.
+That fits etcd's check of its peers, which gives each that listens a second to answer. Each founder now starts once the one before has made its log. Ten starts took 0.6 to 2.8 s, and twenty now take 0.5 to 1.0.
+
+**Importing** no longer loads asyncio and multiprocessing, of which the first took 24 ms. The scorecard had also compiled the package's source at each import, and not the peers'.
+
 ## What is still behind
 
 The target for a warm case is 1.5 times the best peer, plus two round trips and any barrier or commit that it needs. These miss it, in the same run.
