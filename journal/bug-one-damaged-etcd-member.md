@@ -62,7 +62,8 @@ Reading the comparison found two faults of the product, which a busy machine bri
 
 - If the hash at the other member's revision failed, the newest hash was taken. A write in between then passed for a difference. That set a sound member aside, or hid a damaged one
   because the sound two seemed to differ. Such a pair of hashes is now taken again.
-- `up` gave its comparison up at the first write that took over 0.3 s. It now tries again for as long as all members answer.
+- `up` gave its comparison up at the first write that took over 0.3 s. It now tries again for as long as all members answer. It still gave up, in silence, if a hash took over 5 s. It now
+  asks again, and warns of a member that it has to leave out.
 
 ## What remains
 

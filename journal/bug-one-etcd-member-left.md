@@ -15,6 +15,4 @@ and the new etcd has their addresses and ids. If the member had lagged, the node
 
 **Tests.** `tests/cluster/test_etcd_salvage.py`. All three fail if the appended record is left out.
 
-**What remains.** If all three disks are lost, the order of the later writes is gone with them. And after a full stop, two
-members still wait for the third until `--trust-disk` is given (row 23). Their disks look the same whether the third is dead, or
-is late and has the only copy of a write that one of them has forgotten.
+**What remains.** If all three disks are lost, the order of the later writes is gone with them.

@@ -10,6 +10,7 @@
 #include "config/node_setup.h"
 #include "config/quantity.h"
 #include "etcd/own_member.h"
+#include "etcd/watcher.h"
 #include "os/files.h"
 #include "os/machine.h"
 #include "os/process.h"
@@ -40,29 +41,48 @@ Status Init(const Arguments& arguments) {
   UPWELL_TRY(GenerateCredentials(out / "credentials", plan));
   UPWELL_TRY(ReplaceFile(out / "upwell.toml", FormatConfigFile(texts)));
   fmt::print(
-      "Made upwell.toml and credentials/ in {}. Copy them to the same place on:\n"
-      "  each node's machine:    upwell.toml, credentials/node\n"
-      "  each etcd machine:      upwell.toml, credentials/etcd\n"
+      "Made upwell.toml and credentials/ in {}. Copy these to the same place on each machine:\n"
+      "  upwell.toml, credentials/node, credentials/etcd\n"
+      "Run `upwell etcd` beside each `upwell node`. Those that are no members stand by.\n"
       "Give each user credentials/reader, writer or admin, as ~/.config/upwell/credentials.\n"
       "Keep credentials/authority off the cluster.\n",
       out.string());
   return {};
 }
 
-Result<std::int64_t> OwnIndex(const Arguments& arguments, const std::vector<std::string>& members) {
+Result<Candidate> OwnCandidate(const Arguments& arguments, const Settings& settings) {
+  Candidate own{.founders = settings.etcd,
+                .host = ValueOr(arguments, "host", ""),
+                .rack = settings.node.rack};
+  const auto host_of = [&](std::int64_t place) { return ParseAddress(own.founders[place])->host; };
   if (arguments.contains("member")) {
-    UPWELL_LET(number,
-               Blame("--member", ParseInteger(arguments.at("member"), 1, std::ssize(members))));
-    return number - 1;
+    if (!own.host.empty())
+      return Error(Code::kInvalidArgument, "give only one of --member and --host");
+    UPWELL_LET(number, Blame("--member",
+                             ParseInteger(arguments.at("member"), 1, std::ssize(own.founders))));
+    own.founder = number - 1;
+    own.host = host_of(number - 1);
+    return own;
   }
-  const auto is_here = [](const std::string& member) {
-    return IsThisMachine(ParseAddress(member)->host);
-  };
-  if (std::ranges::count_if(members, is_here) == 1) {
-    return std::ranges::find_if(members, is_here) - members.begin();
+  std::vector<int> places;
+  for (int place = 0; place < std::ssize(own.founders); ++place) {
+    if (own.host.empty() ? IsThisMachine(host_of(place)) : own.host == host_of(place))
+      places.push_back(place);
   }
-  return Error(Code::kInvalidArgument, "which of {} is this? Give --member, counting from 1",
-               fmt::join(members, ", "));
+  if (places.size() == 1) {
+    own.founder = places.front();
+    own.host = host_of(places.front());
+  }
+  if (own.host.empty()) own.host = NotedHost(settings.etcd_dir);
+  // A member whose name does not resolve just now must not stand by under another.
+  if (own.host.empty() && !HasEtcdLog(settings.etcd_dir))
+    own.host =
+        settings.node.address.empty() ? HostName() : ParseAddress(settings.node.address)->host;
+  if (places.size() > 1 || own.host.empty() || (arguments.contains("found") && !own.founder)) {
+    return Error(Code::kInvalidArgument, "which of {} is this? Give --member, counting from 1",
+                 fmt::join(own.founders, ", "));
+  }
+  return own;
 }
 
 Status Etcd(const Arguments& arguments) {
@@ -70,14 +90,18 @@ Status Etcd(const Arguments& arguments) {
   if (arguments.count("found") + arguments.count("trust_disk") + arguments.count("certify") > 1)
     return Error(Code::kInvalidArgument, "give only one of --found, --trust-disk and --certify");
   if (arguments.contains("certify")) return CertifyMembers(settings);
-  UPWELL_LET(index, OwnIndex(arguments, settings.etcd));
+  UPWELL_LET(own, OwnCandidate(arguments, settings));
+  UPWELL_LET(replace_after,
+             Blame("--replace-after", ParseDuration(ValueOr(arguments, "replace_after", "30s"))));
+  const MemberOptions options{settings, own, replace_after};
   umask(077);
+  UPWELL_LET(watcher, Watcher::Fork(options));
   UPWELL_TRY(MakeDirectories(settings.etcd_dir));
   UPWELL_LET(lock, LockDirectory(settings.etcd_dir, /*wait=*/false));
-  OwnMember member(settings, index);
-  if (arguments.contains("found")) return member.Found();
-  if (arguments.contains("trust_disk")) return member.TrustDisk();
-  UPWELL_LET(command, member.AwaitCommand());
+  if (arguments.contains("found")) return AllowFounding(settings.etcd_dir);
+  if (arguments.contains("trust_disk")) return TrustDisk(settings.etcd_dir);
+  UPWELL_LET(command, AwaitMemberCommand(options));
+  UPWELL_TRY(watcher.Begin());
   fcntl(lock.get(), F_SETFD, 0);  // etcd inherits the lock.
   return BecomeProgram(command);
 }
@@ -120,13 +144,15 @@ std::vector<Command> DeployCommands() {
        "    --founders 64 --memory 200GB --disk 3.5TB",
        init_options, Init},
       {"etcd",
-       "Run this machine's member of a real cluster's etcd, in the foreground",
+       "Run this machine's member of a real cluster's etcd, or stand by to replace one",
        "upwell etcd --config /etc/upwell/upwell.toml",
        {{"--config", "The nodes' settings file", Option::kRequired},
         FindSetting("etcd_dir")->option(),
         {"--member", "Its place in the setting `etcd`, from 1 (the one that is this machine)"},
+        {"--host", "By which name others reach a machine that `etcd` does not list (as a node's)"},
+        {"--replace-after", "How long another member may be down before it is replaced (30s)"},
         {"--found", "Only allow its next start to begin a new cluster", Option::kFlag},
-        // Starts etcd while members are absent. It is off since an old disk would undo commits.
+        // Leaves absent members out with no proof. It is off since an old disk would undo commits.
         // Give it when this disk is known to be current. See journal/etcd-restarts.md.
         {"--trust-disk", "Only allow its next start not to wait for absent members", Option::kFlag},
         {"--certify", "Only make credentials/etcd anew, for the members that the settings name",

@@ -46,8 +46,8 @@ bool HostsEtcd(const Settings& settings) {
 // Whether a reboot would empty a directory that acknowledged writes depend on. The archive's mount
 // may hang, which must not hold the node up, so a thread of its own looks there.
 std::shared_ptr<std::atomic<bool>> RisksWrites(const Settings& settings) {
-  auto at_risk = std::make_shared<std::atomic<bool>>(
-      IsInMemory(settings.node.dir) || (HostsEtcd(settings) && IsInMemory(settings.etcd_dir)));
+  auto at_risk = std::make_shared<std::atomic<bool>>(IsInMemory(settings.node.dir) ||
+                                                     IsInMemory(settings.etcd_dir));
   if (*at_risk) spdlog::warn("`dir` or `etcd_dir` is in memory, so a reboot loses writes");
   std::thread([at_risk, place = std::filesystem::path(settings.archive)]() mutable {
     // A new cluster has yet to make it.
@@ -85,7 +85,7 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup set
     site = std::move(started);
   }
   UPWELL_CO_LET(exit, co_await RunNode({runtime, *disk, *stores.archive, *stores.sources,
-                                        *stores.log, stores.log_members},
+                                        *stores.log, stores.log_members, stores.log_servers.get()},
                                        options, stop));
   spdlog::info(exit == NodeExit::kDrained ? "this node has been drained" : "stopped");
   co_return Status();

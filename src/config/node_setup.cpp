@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "config/config_file.h"
+#include "config/etcd_servers.h"
 #include "host/address.h"
 #include "host/services/etcd_log_store.h"
 #include "host/services/source_places.h"
@@ -123,11 +124,25 @@ Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& set
   }
   UPWELL_LET(log, Blame("etcd", open_log(settings.etcd, std::move(here))));
   std::vector<LogMember> members;
+  std::vector<MovableLogStore*> singles;
   for (const std::string& endpoint : settings.etcd) {
     UPWELL_LET(member, open_log({endpoint}));
+    singles.push_back(member.get());
     members.push_back({endpoint, std::move(member)});
   }
-  return SharedStores{std::move(archive), std::move(sources), std::move(log), std::move(members)};
+  std::unique_ptr<LogServers> servers;
+  if (!settings.etcd_dir.empty() && setup.credentials.etcd) {
+    UPWELL_LET(tls, LoadTlsContext(*setup.credentials.etcd));
+    const auto move = [whole = log.get(), singles](std::size_t place, const std::string& address,
+                                                   bool is_here) {
+      whole->MoveMember(place, address, is_here);
+      singles[place]->MoveMember(0, address, /*on_this_machine=*/false);
+    };
+    servers = std::make_unique<EtcdServers>(runtime, settings.etcd, settings.etcd_prefix, tls,
+                                            members, move);
+  }
+  return SharedStores{std::move(archive), std::move(sources), std::move(log), std::move(members),
+                      std::move(servers)};
 }
 
 }  // namespace upwell

@@ -8,6 +8,7 @@
 #include "host/host_runtime.h"
 #include "host/services/open_archive.h"
 #include "runtime/archive.h"
+#include "runtime/log_servers.h"
 #include "runtime/log_store.h"
 #include "runtime/source_store.h"
 
@@ -33,6 +34,7 @@ struct SharedStores {
   std::unique_ptr<SourceStore> sources;
   std::unique_ptr<LogStore> log;
   std::vector<LogMember> log_members;
+  std::unique_ptr<LogServers> log_servers;  // Null unless `upwell etcd` runs the members.
 };
 Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& setup,
                                       Duration archive_patience = kPatienceOfCommands);

@@ -37,15 +37,17 @@ std::string ListenAddress(const std::string& address) {
 
 }  // namespace
 
-Result<std::string> UnusedLoopbackAddress() {
+Result<HeldAddress> HoldLoopbackAddress() {
   sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
-  const Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   auto* generic = reinterpret_cast<sockaddr*>(&address);
   if (bind(probe.get(), generic, size) != 0 || getsockname(probe.get(), generic, &size) != 0) {
     return SystemError(Code::kIoError, "find a free port");
   }
-  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+  const int reuse = 1;
+  setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+  return HeldAddress{fmt::format("127.0.0.1:{}", ntohs(address.sin_port)), std::move(probe)};
 }
 
 std::vector<std::uint64_t> JsonNumbers(const std::string& output, std::string_view name) {
@@ -61,9 +63,6 @@ std::uint64_t JsonNumber(const std::string& output, std::string_view name) {
   const std::vector<std::uint64_t> numbers = JsonNumbers(output, name);
   return numbers.empty() ? 0 : numbers.front();
 }
-
-EtcdEnsemble::EtcdEnsemble(std::vector<Member> members, const std::filesystem::path& role_directory)
-    : members_(std::move(members)), tls_(EtcdServerFiles(role_directory)) {}
 
 std::string EtcdEnsemble::NameOf(int member) { return fmt::format("etcd-{}", member + 1); }
 
@@ -160,39 +159,69 @@ Status EtcdEnsemble::AwaitWrite(const std::vector<int>& members, const Watch& wa
   return Retry(watch, [&] { return Write(members); });
 }
 
-Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) const {
+Result<std::vector<EtcdEnsemble::Identity>> EtcdEnsemble::ListMembers(int asked) const {
   UPWELL_TRY(Write({asked}));  // The list comes from that member's own state, which may lag.
   UPWELL_LET(list, Control({asked}, {"member", "list"}));
-  Identity found;
+  std::vector<Identity> listed;
   for (const auto line : absl::StrSplit(list, '\n')) {
     // Id, state, name, peer URL, client URL, whether it is a learner.
     const Words fields = absl::StrSplit(line, ", ");
-    if (fields.size() != 6) continue;
-    const std::string& url = fields[3];
+    if (fields.size() == 6)
+      listed.push_back({fields[0], fields[5] == "true", fields[3], fields[2]});
+  }
+  return listed;
+}
+
+Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) const {
+  UPWELL_LET(listed, ListMembers(asked));
+  Identity found;
+  for (const Identity& one : listed) {
+    const std::string& url = one.peer_url;
     const bool is_own = url == PeerUrl(member);
     const auto is_there = [&](const Member& known) { return Url(known.peer) == url; };
     if (!is_own && std::ranges::any_of(members_, is_there)) continue;
-    // One that was added and never started has no name.
-    const bool has_place = is_own || fields[2] == NameOf(member) || fields[2].empty();
+    const bool has_place = is_own || one.name == NameOf(member) || one.name.empty();
+    if (from_roster_) {  // Another place may be changing hands.
+      if (is_own) return one;
+      if (has_place && found.name.empty()) found = one;
+      continue;
+    }
     if (!has_place || !found.id.empty()) {
       return Error(Code::kInvalidArgument,
                    "the setting `etcd` lacks the member at {}; bring upwell.toml up to date, and "
                    "replace one machine at a time, in its place in the list",
                    is_own ? found.peer_url : url);
     }
-    found = {fields[0], fields[5] == "true", url};
+    found = one;
   }
   return found;
 }
 
-Result<std::string> EtcdEnsemble::PresentMembersFlag(const std::vector<int>& asked,
-                                                     const Watch& watch) {
+Result<EtcdEnsemble::Seating> EtcdEnsemble::SeatingAt(int asked) const {
+  UPWELL_LET(listed, ListMembers(asked));
+  Seating seating{std::vector(members_.size(), false)};
+  for (const Identity& one : listed) {
+    const auto known = std::ranges::find(members_, one.peer_url,
+                                         [](const Member& member) { return Url(member.peer); });
+    if (known == members_.end()) {
+      seating.has_stranger = true;
+    } else {
+      seating.votes[known - members_.begin()] = !one.learner;
+    }
+  }
+  return seating;
+}
+
+Result<std::string> EtcdEnsemble::PresentMembersFlag(int asked, const Watch& watch) {
   Words peers;
   UPWELL_TRY(Retry(watch, [&]() -> Status {
-    UPWELL_LET(list, Control(asked, {"member", "list"}));
-    for (int member = 0; member < size(); ++member) {
-      if (list.find(PeerUrl(member) + ",") != std::string::npos)
-        peers.push_back(NameOf(member) + "=" + PeerUrl(member));
+    UPWELL_LET(listed, ListMembers(asked));
+    for (const Identity& one : listed) {
+      std::string name = one.id;
+      for (int member = 0; member < size(); ++member) {
+        if (one.peer_url == PeerUrl(member)) name = NameOf(member);
+      }
+      peers.push_back(name + "=" + one.peer_url);
     }
     return {};
   }));

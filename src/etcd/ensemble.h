@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "host/credentials.h"
+#include "host/posix.h"
 
 namespace upwell {
 
@@ -16,8 +17,13 @@ inline constexpr const char* kProbeKey = "upwell-probe";
 
 constexpr std::size_t MajorityOf(std::size_t members) { return members / 2 + 1; }
 
-// For a member that runs only briefly, and that no node is to find.
-Result<std::string> UnusedLoopbackAddress();
+// For a member that runs only briefly, and that no node is to find. The socket lets it listen
+// there, but keeps the kernel from giving the port to anybody else.
+struct HeldAddress {
+  std::string address;
+  Fd socket;
+};
+Result<HeldAddress> HoldLoopbackAddress();
 
 // The numbers of that name in JSON that etcdctl printed, and the first of them. It leaves out
 // zeros.
@@ -35,13 +41,20 @@ class EtcdEnsemble {
     std::string id;  // Empty if etcd has no such member.
     bool learner = false;
     std::string peer_url = {};
+    std::string name = {};  // Empty for one that was added and never started.
+  };
+  struct Seating {
+    std::vector<bool> votes;    // For each member.
+    bool has_stranger = false;  // Whether etcd has a member that is none of these.
   };
   using Words = std::vector<std::string>;
   // Fails once something that a wait depends on has ended, which ends the wait with that failure.
   using Watch = std::function<Status()>;
 
-  // `role_directory` holds the credentials for the role `etcd`.
-  EtcdEnsemble(std::vector<Member> members, const std::filesystem::path& role_directory);
+  // With `from_roster`, etcd itself has agreed to these members. A list that an operator wrote may
+  // be mistaken.
+  EtcdEnsemble(std::vector<Member> members, TlsFiles tls, bool from_roster = false)
+      : members_(std::move(members)), tls_(std::move(tls)), from_roster_(from_roster) {}
 
   static std::string NameOf(int member);
   int size() const { return static_cast<int>(members_.size()); }
@@ -67,8 +80,10 @@ class EtcdEnsemble {
   Result<std::string> PredecessorOf(int member, int asked, const Watch& watch);
   Result<Identity> IdentityOf(int member, int asked) const;
 
+  Result<Seating> SeatingAt(int asked) const;
+
   // For the command of a newcomer, which must name just the members that etcd has now.
-  Result<std::string> PresentMembersFlag(const std::vector<int>& asked, const Watch& watch);
+  Result<std::string> PresentMembersFlag(int asked, const Watch& watch);
 
   // Runs etcdctl once, and gives its output.
   Result<std::string> Control(const std::vector<int>& members, Words words) const;
@@ -76,9 +91,12 @@ class EtcdEnsemble {
   Status Retry(const Watch& watch, const std::function<Status()>& attempt);
 
  private:
+  Result<std::vector<Identity>> ListMembers(int asked) const;
+
   std::vector<Member> members_;
   TlsFiles tls_;
-  Duration call_timeout_{};
+  bool from_roster_;
+  Duration call_timeout_ = 5s;
 };
 
 }  // namespace upwell

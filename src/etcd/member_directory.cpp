@@ -4,7 +4,11 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <optional>
+
 #include "base/status.h"
+#include "host/services/files.h"
 #include "os/files.h"
 
 namespace upwell {
@@ -15,6 +19,14 @@ namespace fs = std::filesystem;
 constexpr std::string_view kData = "member";  // etcd's own name for it.
 constexpr std::string_view kReplacingMark = "being-replaced";
 constexpr std::string_view kAheadMark = "member/ahead";  // So it goes wherever the log goes.
+constexpr std::string_view kOriginalMark = "original";   // It holds its own stamp.
+
+std::optional<std::string> StampOfMark(const fs::path& data_dir) {
+  const auto files = ListFiles(data_dir / kData);
+  if (!files.ok()) return {};
+  const auto mark = std::ranges::find(*files, kOriginalMark, &FileEntry::name);
+  return mark == files->end() ? std::nullopt : std::optional(std::to_string(mark->stamp));
+}
 
 Status KeepAside(const fs::path& data_dir, const fs::path& data) {
   fs::path aside;
@@ -54,6 +66,20 @@ Status EndReplacement(const fs::path& data_dir) {
 }
 
 bool IsBeingReplaced(const fs::path& data_dir) { return fs::exists(data_dir / kReplacingMark); }
+
+// Written in place, since a rename would change the stamp.
+Status MarkOriginal(const fs::path& data_dir) {
+  const fs::path path = data_dir / kData / kOriginalMark;
+  UPWELL_LET(file, OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC | O_SYNC));
+  const std::string stamp = StampOfMark(data_dir).value_or("");
+  UPWELL_TRY(WriteAt(file, 0, std::as_bytes(std::span(stamp)), path));
+  return SyncDirectory(data_dir / kData);
+}
+
+bool IsOriginal(const fs::path& data_dir) {
+  const Result<std::string> text = ReadWholeFile(data_dir / kData / kOriginalMark);
+  return text.ok() && *text == StampOfMark(data_dir);
+}
 
 Status MarkAhead(const fs::path& data_dir) { return ReplaceFile(data_dir / kAheadMark, ""); }
 

@@ -17,6 +17,10 @@ Status BeginReplacement(const std::filesystem::path& data_dir);
 Status EndReplacement(const std::filesystem::path& data_dir);
 bool IsBeingReplaced(const std::filesystem::path& data_dir);
 
+// Marks the member's data in a way that no copy of its files has.
+Status MarkOriginal(const std::filesystem::path& data_dir);
+bool IsOriginal(const std::filesystem::path& data_dir);
+
 // Marks a member that has committed writes which the running ones lack. They would overwrite its
 // log, so it must not start until they have all stopped.
 Status MarkAhead(const std::filesystem::path& data_dir);

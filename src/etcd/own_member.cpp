@@ -1,6 +1,5 @@
 #include "etcd/own_member.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -10,10 +9,10 @@
 #include "etcd/member_directory.h"
 #include "etcd/programs.h"
 #include "etcd/rejoin.h"
-#include "host/address.h"
+#include "etcd/roll_call.h"
+#include "etcd/standby.h"
 #include "host/posix.h"
 #include "os/files.h"
-#include "os/machine.h"
 #include "os/process.h"
 
 namespace upwell {
@@ -26,65 +25,51 @@ using State = MemberStatus::State;
 constexpr std::string_view kFounding = "founding";
 constexpr std::string_view kTrusted = "trusted";
 
-// A member's peers reach it on the port after its clients'.
-std::vector<EtcdEnsemble::Member> MembersOf(const Settings& settings) {
-  std::vector<EtcdEnsemble::Member> members;
-  for (const std::string& client : settings.etcd) {
-    members.push_back({client, WithPort(client, ParseAddress(client)->port + 1)});
+constexpr const char* kTrial = "trial";  // Names a `Daemon`.
+
+// A start with all members is the surer one, so those that are only late get this long.
+constexpr Duration kTimeForLatecomers = 5s;
+
+// A member under one roster. Its calls fail with kOutdated once that has changed.
+class OwnMember {
+ public:
+  OwnMember(OwnPlace& place, int index)
+      : place_(place),
+        runtime_(place.runtime()),
+        roster_(place.roster()),
+        index_(index),
+        dir_(place.dir()),
+        ensemble_(place.Ensemble()) {}
+
+  Result<std::vector<std::string>> AwaitCommand();
+
+ private:
+  bool Runs(int member) const {
+    return runtime_.Run(CallMember(place_, roster_, member)).state == State::kRunning;
   }
-  return members;
-}
+  Result<NextStep> Decide(std::vector<int>& running) const;
+  Status TryDisk() const;
+  void AwaitStopOfOthers() const;
+  Status CheckRosterIsNoted(const std::vector<int>& others) const;
+  Status CatchUp(const std::vector<int>& others);
 
-Result<RaftPosition> EndOfWholeLog(const fs::path& dir) {
-  return IsBeingReplaced(dir) ? RaftPosition() : EndOfEtcdLog(dir);
-}
-
-}  // namespace
-
-Status CertifyMembers(const Settings& settings) {
-  CredentialsPlan plan = {.keep = fs::path(settings.credentials).parent_path()};
-  for (const std::string& etcd : settings.etcd) plan.etcd_hosts.push_back(ParseAddress(etcd)->host);
-  const fs::path draft = plan.keep / "certifying";
-  fs::remove_all(draft);
-  const absl::Cleanup tidy = [&] {
-    std::error_code ignored;
-    fs::remove_all(draft, ignored);
-  };
-  UPWELL_TRY(GenerateCredentials(draft, plan));
-  fs::remove_all(plan.keep / "etcd");
-  fs::rename(draft / "etcd", plan.keep / "etcd");
-  return SyncDirectory(plan.keep);
-}
-
-OwnMember::OwnMember(const Settings& settings, int index)
-    : index_(index),
-      dir_(settings.etcd_dir),
-      prefix_(settings.etcd_prefix),
-      ensemble_(MembersOf(settings), fs::path(settings.credentials).parent_path() / "etcd") {}
-
-Status OwnMember::Found() const {
-  if (HasEtcdLog(dir_)) {
-    return Error(Code::kAlreadyExists, "{} already holds a member's data", dir_.string());
-  }
-  return ReplaceFile(dir_ / kFounding, "");
-}
-
-Status OwnMember::TrustDisk() const {
-  UPWELL_LET(end, EndOfWholeLog(dir_));
-  if (end == RaftPosition()) {
-    return Error(Code::kDataLoss, "{} holds no whole member; start another one", dir_.string());
-  }
-  return ReplaceFile(dir_ / kTrusted, "");
-}
+  OwnPlace& place_;
+  HostRuntime& runtime_;
+  const EtcdRoster roster_;
+  const int index_;
+  const fs::path dir_;
+  EtcdEnsemble ensemble_;
+  bool stands_back_ = false;  // It counts as having no log until the others have a quorum.
+};
 
 Result<std::vector<std::string>> OwnMember::AwaitCommand() {
-  UPWELL_TRY(FindEtcd());
   if (fs::remove(dir_ / kFounding)) return ensemble_.Command(index_, dir_, /*founding=*/true);
   Status sound;
   for (;;) {
-    if (IsAhead(dir_)) UPWELL_TRY(AwaitStopOfOthers());
+    if (IsAhead(dir_)) AwaitStopOfOthers();
     std::vector<int> running;
     UPWELL_LET(step, Decide(running));
+    if (step == NextStep::kNewRoster) return Status(Code::kOutdated, "the members have changed");
     if (step == NextStep::kGiveUp) {
       UPWELL_TRY(CheckMachineIsFit(sound));
       return Error(Code::kDataLoss,
@@ -106,48 +91,59 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
     spdlog::info("the other members have a quorum; catching up with them");
     const Status joined = CatchUp(running);
     if (joined.ok()) break;
-    if (joined.code() != Code::kOutdated && !IsAhead(dir_)) return joined;
+    runtime_.Run(place_.Look(/*everywhere=*/false));
+    if (joined.code() != Code::kOutdated && !IsAhead(dir_) && place_.roster() == roster_)
+      return joined;
   }
   fs::remove(dir_ / kTrusted);
   return ensemble_.Command(index_, dir_, /*founding=*/false);
 }
 
 Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
+  if (place_.roster() != roster_) return NextStep::kNewRoster;
   UPWELL_LET(log, stands_back_ || IsBeingReplaced(dir_) ? MemberLog() : ReadEtcdLog(dir_));
-  const RaftPosition end = log.end;
-  const MemberStatus own = {State::kWaiting, end, log.last_committed_batch};
-  std::vector<std::string> told;
-  return AwaitTurn(ensemble_, index_, own, [&](const std::vector<MemberStatus>& roll) {
+  const MemberStatus own = {State::kWaiting, log.end, log.last_committed_batch, log.reach,
+                            IsOriginal(dir_)};
+  std::string told;
+  return runtime_.Run(AwaitTurn(place_, index_, own, [&](const Hearing& hearing) {
+    const std::vector<MemberStatus>& roll = hearing.roll;
     if (IsSuperseded(log, roll)) return NextStep::kStandBack;
     running = MembersIn(roll, State::kRunning);
-    const NextStep step = DecideStart(roll, index_, fs::exists(dir_ / kTrusted));
+    const bool is_due = hearing.lasted >= kTimeForLatecomers;
+    const Status proof = CheckAbsentAreNotNeeded(roll, hearing.testimonies);
+    const bool trusted =
+        fs::exists(dir_ / kTrusted) || (proof.ok() && (is_due || !running.empty()));
+    const NextStep step = DecideStart(roll, index_, trusted);
     std::vector<std::string> absent;
     for (const int member : MembersIn(roll, State::kAbsent))
       absent.push_back(ensemble_.PeerUrl(member));
-    if (step == NextStep::kWait && !absent.empty() && std::exchange(told, absent) != absent) {
-      spdlog::warn("waiting for {}, since {}", fmt::join(absent, " and "),
-                   end == RaftPosition()
-                       ? "this member has no data. A new cluster needs --found first"
-                       : "this member's disk may be old. If it is surely not, and they cannot be "
-                         "started, stop this and run it once with --trust-disk");
+    if (absent.empty()) return step;
+    if (step == NextStep::kStart) spdlog::info("starting without {}", fmt::join(absent, " and "));
+    std::string says = fmt::format("waiting for {}", fmt::join(absent, " and "));
+    if (log.end == RaftPosition()) {
+      says += ", since this member has no data. A new cluster needs --found first";
+    } else if (is_due && !proof.ok()) {
+      says += fmt::format(
+          ", since this member's disk may be old: {}. If it is surely not, and what is absent "
+          "cannot be started, stop this and run it once with --trust-disk",
+          proof.message());
     }
+    if (step == NextStep::kWait && std::exchange(told, says) != says) spdlog::warn("{}", says);
     return step;
-  });
+  }));
 }
 
 // Once this process has become etcd, it could not tell the others that it fails to start.
 Status OwnMember::TryDisk() const {
-  UPWELL_LET(runtime, HostRuntime::Create());
-  Daemon trial(dir_, "trial");
+  Daemon trial(dir_, kTrial);
   for (int tries = 0; tries < kTriesWithOwnData; ++tries) {
-    UPWELL_LET(address, UnusedLoopbackAddress());
-    const EtcdEnsemble hidden = ensemble_.WithClientAddress(index_, address);
+    UPWELL_LET(held, HoldLoopbackAddress());
+    const EtcdEnsemble hidden = ensemble_.WithClientAddress(index_, held.address);
     UPWELL_LET(command, hidden.Command(index_, dir_, /*founding=*/false));
     UPWELL_TRY(Kill({trial}));
     UPWELL_TRY(trial.Start(command, /*tied=*/true));
     while (!trial.ExitStatus()) {
-      if (runtime->Run(CallMember(*runtime, ensemble_, index_)).state == State::kRunning)
-        return Kill({trial});
+      if (Runs(index_)) return Kill({trial});
       std::this_thread::sleep_for(20ms);
     }
   }
@@ -155,37 +151,76 @@ Status OwnMember::TryDisk() const {
 }
 
 // It does not answer the roll call meanwhile, so no other member can start beside those that run.
-Status OwnMember::AwaitStopOfOthers() const {
-  UPWELL_LET(runtime, HostRuntime::Create());
+void OwnMember::AwaitStopOfOthers() const {
   spdlog::warn("{}. Waiting until they have all stopped", ExplainAhead(dir_));
   for (int other = 0; other < ensemble_.size(); ++other) {
-    while (other != index_ &&
-           runtime->Run(CallMember(*runtime, ensemble_, other)).state == State::kRunning) {
-      std::this_thread::sleep_for(200ms);
-    }
+    while (other != index_ && Runs(other)) std::this_thread::sleep_for(200ms);
   }
   ForgetAhead(dir_);
-  return {};
+}
+
+// After a power cut, each member calls those of the roster on its disk. So a majority must have
+// this one there before etcd's own members change.
+Status OwnMember::CheckRosterIsNoted(const std::vector<int>& others) const {
+  const std::optional<EtcdView> view = runtime_.Run(place_.Look(/*everywhere=*/false));
+  if (place_.roster() != roster_) return {Code::kOutdated, "the members have changed"};
+  const auto has_noted = [&](int other) { return view && view->HasReport(other); };
+  if (view && (roster_.generation == 0 || !IsBeingReplaced(dir_) ||
+               std::cmp_greater_equal(std::ranges::count_if(others, has_noted),
+                                      MajorityOf(ensemble_.size()))))
+    return {};
+  return {Code::kUnavailable, "the other members have not noted who the members are"};
 }
 
 // Fails with kOutdated if one of the others stops while it is needed.
 Status OwnMember::CatchUp(const std::vector<int>& others) {
-  UPWELL_LET(runtime, HostRuntime::Create());
   const auto watch = [&]() -> Status {
-    for (const int other : others) {
-      if (runtime->Run(CallMember(*runtime, ensemble_, other)).state != State::kRunning)
-        return {Code::kOutdated, "stopped"};
-    }
-    return {};
+    const bool all_run = std::ranges::all_of(others, [&](int other) { return Runs(other); });
+    return all_run ? Status() : Status(Code::kOutdated, "stopped");
   };
+  UPWELL_TRY(ensemble_.Retry(watch, [&] { return CheckRosterIsNoted(others); }));
   UPWELL_LET(predecessor, ensemble_.PredecessorOf(index_, others.front(), watch));
-  if (!predecessor.empty() && runtime->Run(Listens(*runtime, predecessor))) {
+  if (roster_.generation == 0 && !predecessor.empty() &&
+      runtime_.Run(Listens(runtime_, predecessor))) {
     return Error(Code::kAlreadyExists,
                  "{} has this member's place in etcd, and still answers. If this machine is to "
                  "replace it, stop it first",
                  predecessor);
   }
-  return Rejoin(ensemble_, index_, others, dir_, dir_, prefix_, watch);
+  return Rejoin(ensemble_, index_, others, dir_, dir_, place_.options().settings.etcd_prefix,
+                watch);
+}
+
+}  // namespace
+
+Status AllowFounding(const fs::path& data_dir) {
+  if (HasEtcdLog(data_dir)) {
+    return Error(Code::kAlreadyExists, "{} already holds a member's data", data_dir.string());
+  }
+  UPWELL_TRY(ForgetRosters(data_dir));
+  UPWELL_TRY(EndReplacement(data_dir));
+  return ReplaceFile(data_dir / kFounding, "");
+}
+
+Status TrustDisk(const fs::path& data_dir) {
+  UPWELL_LET(end, IsBeingReplaced(data_dir) ? RaftPosition() : EndOfEtcdLog(data_dir));
+  if (end == RaftPosition()) {
+    return Error(Code::kDataLoss, "{} holds no whole member; start another one", data_dir.string());
+  }
+  return ReplaceFile(data_dir / kTrusted, "");
+}
+
+Result<std::vector<std::string>> AwaitMemberCommand(const MemberOptions& options) {
+  UPWELL_TRY(FindEtcd());
+  // Those of a run that was killed may still have the peer port.
+  UPWELL_TRY(Kill({{options.settings.etcd_dir, kTrial}, {options.settings.etcd_dir, kCatchingUp}}));
+  UPWELL_TRY(PrepareCertificates(options));
+  UPWELL_LET(runtime, HostRuntime::Create());
+  UPWELL_LET(place, OwnPlace::Open(*runtime, options));
+  for (;;) {
+    auto command = OwnMember(*place, runtime->Run(StandBy(*place))).AwaitCommand();
+    if (command.code() != Code::kOutdated) return command;
+  }
 }
 
 }  // namespace upwell

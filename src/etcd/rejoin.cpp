@@ -14,7 +14,6 @@ namespace upwell {
 namespace {
 
 namespace fs = std::filesystem;
-using Identity = EtcdEnsemble::Identity;
 using Words = EtcdEnsemble::Words;
 
 constexpr Duration kFirstStillTime = 5s;  // It doubles with each try.
@@ -32,6 +31,8 @@ fs::file_time_type LastChange(const fs::path& data_dir) {
 }
 
 class Rejoining {
+  using Identity = EtcdEnsemble::Identity;
+
  public:
   Rejoining(EtcdEnsemble& ensemble, int member, std::vector<int> others, fs::path data_dir,
             const fs::path& run_dir, std::string prefix, EtcdEnsemble::Watch watch_others)
@@ -41,7 +42,7 @@ class Rejoining {
         dir_(std::move(data_dir)),
         prefix_(std::move(prefix)),
         watch_others_(std::move(watch_others)),
-        process_(run_dir, "catching-up") {}
+        process_(run_dir, kCatchingUp) {}
 
   Status Run() {
     UPWELL_TRY(Kill({process_}));
@@ -210,11 +211,11 @@ class Rejoining {
   // rest.
   Status CatchUp(Duration still_time) {
     UPWELL_TRY(AvoidDamagedLeader());
-    UPWELL_LET(address, UnusedLoopbackAddress());
-    EtcdEnsemble hidden = ensemble_.WithClientAddress(member_, address);
+    UPWELL_LET(held, HoldLoopbackAddress());
+    EtcdEnsemble hidden = ensemble_.WithClientAddress(member_, held.address);
     UPWELL_LET(command, hidden.Command(member_, dir_, /*founding=*/false));
     if (IsBeingReplaced(dir_)) {
-      UPWELL_LET(flag, ensemble_.PresentMembersFlag(others_, watch_others_));
+      UPWELL_LET(flag, ensemble_.PresentMembersFlag(others_.front(), watch_others_));
       command.push_back(flag);
     }
     UPWELL_TRY(process_.Start(command, /*tied=*/true));

@@ -11,6 +11,9 @@ namespace upwell {
 // A member's process that ends may only have been killed.
 inline constexpr int kTriesWithOwnData = 3;
 
+// Names the `Daemon` in which a member catches up.
+inline constexpr const char* kCatchingUp = "catching-up";
+
 // A member that forgot what it acknowledged could help to elect a leader that lacks it. So this
 // first has all `others` commit a write: then they hold all that the member ever acknowledged, and
 // it may vote again however old its disk is. Only a member whose data is missing or unusable gets a

@@ -75,9 +75,10 @@ Task<Result<std::uint64_t>> SalvageLog(HostRuntime& runtime, const NodeSetup& se
   fs::copy(data_dir / "member", copy / "member", fs::copy_options::recursive);
   UPWELL_CO_TRY(CommitWholeEtcdLog(copy));
 
-  UPWELL_CO_LET(client, UnusedLoopbackAddress());
-  UPWELL_CO_LET(peer, UnusedLoopbackAddress());
-  EtcdEnsemble alone({{client, peer}}, fs::path(setup.settings.credentials).parent_path() / "etcd");
+  UPWELL_CO_LET(client, HoldLoopbackAddress());
+  UPWELL_CO_LET(peer, HoldLoopbackAddress());
+  EtcdEnsemble alone({{client.address, peer.address}},
+                     EtcdServerFiles(fs::path(setup.settings.credentials).parent_path() / "etcd"));
   UPWELL_CO_LET(command, alone.Command(0, copy, /*founding=*/false));
   command.emplace_back("--force-new-cluster");
   // As it starts it calls its old peers, whose addresses and ids the new etcd has. So it is given
@@ -86,7 +87,7 @@ Task<Result<std::uint64_t>> SalvageLog(HostRuntime& runtime, const NodeSetup& se
   UPWELL_CO_TRY(process.Start(command, /*tied=*/true));
   UPWELL_CO_TRY(
       alone.AwaitWrite({0}, [&] { return process.ExitStatus() ? process.Ended() : Status(); }));
-  UPWELL_CO_LET(source, OpenEtcdLogStore(runtime, {.endpoints = {client},
+  UPWELL_CO_LET(source, OpenEtcdLogStore(runtime, {.endpoints = {client.address},
                                                    .prefix = setup.settings.etcd_prefix,
                                                    .tls = setup.credentials.etcd}));
   co_return co_await CopyLog(*source, target);

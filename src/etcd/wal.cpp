@@ -102,9 +102,12 @@ class LogReader {
         uncommitted_.empty() ? log_.last_committed_append : uncommitted_.rbegin()->second;
     log_.committed_index = state_.commit();
     log_.last_batch = log_.last_committed_batch;
+    log_.reach = log_.last_committed_batch;
     for (const auto& [index, append] : uncommitted_) {
       log_.last_batch = std::max(log_.last_batch, NumberOf(append));
+      if (NumberOf(append) == log_.reach + 1) ++log_.reach;
     }
+    if (head_keys_.size() > 1) log_.reach = 0;
     return std::move(log_);
   }
 
@@ -130,6 +133,7 @@ class LogReader {
   void Note(std::uint64_t index, const pb::EtcdWalRequest& request) {
     if (auto append = AppendIn(request)) {
       append->met_alarm = alarm_is_on_;
+      head_keys_.insert(append->head_key);
       uncommitted_[index] = *std::move(append);
     } else if (request.alarm().action() != pb::EtcdWalAlarm::GET) {
       alarm_is_on_ = request.alarm().action() == pb::EtcdWalAlarm::ACTIVATE;
@@ -177,6 +181,7 @@ class LogReader {
   std::uint64_t end_offset_ = 0;  // Of the last record, in its segment.
   pb::EtcdWalState state_;
   MemberLog log_;
+  std::set<std::string> head_keys_;
   std::map<std::uint64_t, LoggedAppend> uncommitted_;  // By index.
 };
 

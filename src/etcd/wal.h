@@ -40,6 +40,9 @@ struct MemberLog {
   // if it has had none since a leader last sent it a snapshot.
   std::uint64_t last_batch = 0;
   std::uint64_t last_committed_batch = 0;
+  // Where Upwell's log would end if all of its entries were committed. Zero if that is unknown, as
+  // when several clusters share this etcd.
+  std::uint64_t reach = 0;
 };
 
 // Empty if there is no entry, or if the log is damaged other than by a torn last write. Fails if

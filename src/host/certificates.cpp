@@ -25,7 +25,10 @@ void Must(bool succeeded) { UPWELL_CHECK(succeeded, "{}", TakeOpenSslError()); }
 
 class Certificate {
  public:
-  explicit Certificate(const std::string& name) : key_(EVP_EC_gen("P-256")), x509_(X509_new()) {
+  // With a new key, or with that of `twin`.
+  explicit Certificate(const std::string& name, const Certificate* twin = nullptr)
+      : key_(twin != nullptr ? EVP_PKEY_dup(twin->key_.get()) : EVP_EC_gen("P-256")),
+        x509_(X509_new()) {
     Must(key_ && x509_);
     X509* x509 = x509_.get();
     std::uint64_t serial = 0;
@@ -39,7 +42,7 @@ class Certificate {
                                     0) == 1);
   }
 
-  static Result<Certificate> Parse(const Identity& identity) {
+  static Result<Certificate> Parse(const Identity& identity, std::string_view whose) {
     const auto open = [](const std::string& text) {
       return Owned<BIO, BIO_free>(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
     };
@@ -51,16 +54,28 @@ class Certificate {
         PEM_read_bio_PrivateKey(open(identity.key).get(), nullptr, nullptr, &no_password));
     X509* x509 = parsed.x509_.get();
     if (x509 == nullptr || !parsed.key_ || X509_check_private_key(x509, parsed.key_.get()) != 1) {
-      return Error(Code::kInvalidArgument, "the authority's key or certificate is unusable: {}",
+      return Error(Code::kInvalidArgument, "{} key or certificate is unusable: {}", whose,
                    TakeOpenSslError());
     }
+    return parsed;
+  }
+
+  static Result<Certificate> ParseAuthority(const Identity& identity) {
+    UPWELL_LET(parsed, Parse(identity, "the authority's"));
+    X509* x509 = parsed.x509_.get();
     if (X509_check_ca(x509) != 1 || X509_get0_subject_key_id(x509) == nullptr ||
         EVP_PKEY_is_a(parsed.key_.get(), "EC") != 1 ||
         X509_cmp_current_time(X509_get0_notAfter(x509)) <= 0) {
       return Status(Code::kInvalidArgument,
                     "the authority has expired, or is not one that `upwell init` made");
     }
-    return parsed;
+    return std::move(parsed);
+  }
+
+  bool Names(const std::string& host) const {
+    return X509_check_ip_asc(x509_.get(), host.c_str(), 0) == 1 ||
+           X509_check_host(x509_.get(), host.data(), host.size(),
+                           X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) == 1;
   }
 
   void Extend(const Certificate& issuer, int kind, const std::string& value) {
@@ -110,12 +125,27 @@ Result<std::string> AlternativeNames(const std::vector<std::string>& hosts) {
   return fmt::to_string(fmt::join(names, ","));
 }
 
-Identity NewAuthority() {
-  Certificate authority("Upwell cluster authority");
+Identity SignAsAuthority(Certificate& authority) {
   authority.Extend(authority, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   authority.Extend(authority, NID_key_usage, "critical,keyCertSign");
   authority.Extend(authority, NID_subject_key_identifier, "hash");
   return authority.SignBy(authority);
+}
+
+Identity NewAuthority() {
+  Certificate authority("Upwell cluster authority");
+  return SignAsAuthority(authority);
+}
+
+Result<Identity> SignLeaf(Certificate leaf, const CertificateRequest& request,
+                          const Certificate& authority) {
+  UPWELL_LET(names, AlternativeNames(request.hosts));
+  leaf.Extend(authority, NID_basic_constraints, "critical,CA:FALSE");
+  leaf.Extend(authority, NID_key_usage, "critical,digitalSignature");
+  leaf.Extend(authority, NID_ext_key_usage, request.usage);
+  leaf.Extend(authority, NID_authority_key_identifier, "keyid");
+  if (!names.empty()) leaf.Extend(authority, NID_subject_alt_name, names);
+  return leaf.SignBy(authority);
 }
 
 }  // namespace
@@ -123,18 +153,31 @@ Identity NewAuthority() {
 Result<IssuedIdentities> IssueCertificates(const std::vector<CertificateRequest>& requests,
                                            const std::optional<Identity>& given_authority) {
   IssuedIdentities identities{given_authority ? *given_authority : NewAuthority()};
-  UPWELL_LET(authority, Certificate::Parse(identities.authority));
+  UPWELL_LET(authority, Certificate::ParseAuthority(identities.authority));
   for (const CertificateRequest& request : requests) {
-    UPWELL_LET(names, AlternativeNames(request.hosts));
-    Certificate leaf(request.name);
-    leaf.Extend(authority, NID_basic_constraints, "critical,CA:FALSE");
-    leaf.Extend(authority, NID_key_usage, "critical,digitalSignature");
-    leaf.Extend(authority, NID_ext_key_usage, request.usage);
-    leaf.Extend(authority, NID_authority_key_identifier, "keyid");
-    if (!names.empty()) leaf.Extend(authority, NID_subject_alt_name, names);
-    identities.issued.push_back(leaf.SignBy(authority));
+    std::optional<Certificate> earlier;
+    if (request.earlier) {
+      UPWELL_LET(parsed, Certificate::Parse(*request.earlier, "the earlier"));
+      earlier = std::move(parsed);
+    }
+    UPWELL_LET(leaf, SignLeaf(Certificate(request.name, earlier ? &*earlier : nullptr), request,
+                              authority));
+    identities.issued.push_back(std::move(leaf));
   }
   return identities;
+}
+
+Result<SelfCertified> CertifyOwnKey(const Identity& identity, const CertificateRequest& request) {
+  UPWELL_LET(own, Certificate::Parse(identity, "the"));
+  Certificate authority(request.name + " authority", &own);
+  std::string authority_text = SignAsAuthority(authority).certificate;
+  UPWELL_LET(leaf, SignLeaf(Certificate(request.name, &own), request, authority));
+  return SelfCertified{std::move(authority_text), leaf.certificate};
+}
+
+Result<bool> NamesHost(const Identity& identity, const std::string& host) {
+  UPWELL_LET(own, Certificate::Parse(identity, "the"));
+  return own.Names(host);
 }
 
 }  // namespace upwell

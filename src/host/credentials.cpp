@@ -147,10 +147,11 @@ Result<std::map<fs::path, std::string>> PlanFiles(const CredentialsPlan& plan) {
     UPWELL_LET(key, ReadWholeFile(kept.key));
     authority = {certificate, key};
   }
-  UPWELL_LET(identities, IssueCertificates({{"etcd", "serverAuth,clientAuth", etcd_hosts},
-                                            {"upwell", "clientAuth", {}},
-                                            {"Upwell node", "serverAuth", {kNodeCertificateName}}},
-                                           authority));
+  UPWELL_LET(identities,
+             IssueCertificates({{"etcd", "serverAuth,clientAuth", etcd_hosts, plan.earlier_etcd},
+                                {"upwell", "clientAuth", {}},
+                                {"Upwell node", "serverAuth", {kNodeCertificateName}}},
+                               authority));
 
   std::map<fs::path, std::string> files;
   auto add = [&](const TlsFiles& paths, const Identity& identity) {

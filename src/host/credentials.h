@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "host/certificates.h"
 #include "host/socket_owner.h"
 #include "host/tls.h"
 #include "upwell/result.h"
@@ -32,6 +33,7 @@ struct Credentials {
 struct CredentialsPlan {
   bool tls = true;                      // Among clients and nodes. etcd always gets mutual TLS.
   std::vector<std::string> etcd_hosts;  // Names or IP addresses, besides loopback.
+  std::optional<Identity> earlier_etcd = {};  // Whose key etcd keeps.
   bool will_be_announced = false;  // Notes that today's $UPWELL_CREDENTIALS are another cluster's.
   // Earlier credentials, whose authority and clients' tokens stay good. Nodes and etcd get new
   // keys.

@@ -25,6 +25,8 @@ class TlsContext;
 
 // Trusts `files.authority` alone. Those who only connect leave the other two empty.
 Result<std::shared_ptr<const TlsContext>> LoadTlsContext(const TlsFiles& files);
+// The same, but those who connect must show a certificate too.
+Result<std::shared_ptr<const TlsContext>> LoadMutualTlsContext(const TlsFiles& files);
 
 // The handshake runs within the first reads. A peer that does not speak TLS is sent `refusal`, in
 // the clear, which must outlive the stream.

@@ -5,11 +5,11 @@
 
 #include "base/status.h"
 #include "config/settings.h"
+#include "etcd/cold_start.h"
 #include "etcd/comparison.h"
 #include "etcd/member_directory.h"
 #include "etcd/programs.h"
 #include "etcd/rejoin.h"
-#include "etcd/roll_call.h"
 #include "etcd/wal.h"
 #include "host/posix.h"
 
@@ -36,7 +36,7 @@ LocalEtcd::LocalEtcd(const std::filesystem::path& dir, const LocalPlan& plan, bo
     : dir_(dir),
       data_root_(dir),
       tied_(tied),
-      ensemble_(MembersOf(plan), dir / "credentials/etcd") {
+      ensemble_(MembersOf(plan), EtcdServerFiles(dir / "credentials/etcd")) {
   for (int member = 0; member < ensemble_.size(); ++member) {
     everyone_.push_back(member);
     daemons_.emplace_back(dir, EtcdEnsemble::NameOf(member));
@@ -194,6 +194,7 @@ Status LocalEtcd::TryToRevive() {
 // A try fails with kUnavailable if a member ends: one with a damaged disk, one that was outvoted,
 // or one that had been killed but had not yet died.
 Status LocalEtcd::Revive() {
+  UPWELL_TRY(Kill({Daemon(dir_, kCatchingUp)}));  // That of an `up` which was killed.
   UPWELL_TRY(FinishRefounding());
   Status ended;
   for (int tries = 0; tries < ensemble_.size(); ++tries) {

@@ -14,6 +14,7 @@
 #include "node/image/merger.h"
 #include "node/layout/layout_builder.h"
 #include "node/member/disk_probe.h"
+#include "node/member/log_finder.h"
 #include "node/member/log_witness.h"
 #include "node/member/membership.h"
 #include "node/member/old_nodes.h"
@@ -77,6 +78,8 @@ class Node {
   }
 
   Task<> Live(Future<bool> stop) {
+    tasks_.Spawn(witness_list_.Run());
+    if (world_.log_servers != nullptr) tasks_.Spawn(log_finder_.Run(*world_.log_servers));
     if (const Status opened = co_await Open(); !opened.ok()) co_return exit_.Set(opened);
     open_ = true;
     tasks_.Spawn(bookmark_.Run());
@@ -307,7 +310,11 @@ class Node {
   Membership membership_{log_,       options_, world_.runtime, world_.disk, archive_,
                          world_.log, exit_,    replica_,       bookmark_,   follower_,
                          appender_,  notary_,  election_};
-  LogWitness witness_{log_, options_, caller_, follower_, bookmark_, membership_};
+  WitnessList witness_list_{log_, options_, world_.runtime, world_.disk,
+                            /*names_all=*/world_.log_servers != nullptr};
+  LogWitness witness_{log_, options_, caller_, follower_, bookmark_, witness_list_, membership_};
+  LogFinder log_finder_{log_,           world_.runtime, world_.disk, archive_,
+                        world_.archive, follower_,      bookmark_,   witness_list_};
   ShardMover mover_{log_, options_, counters_, appender_, election_, adaptive_};
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,

@@ -8,6 +8,7 @@
 #include "node/common/options.h"
 #include "runtime/archive.h"
 #include "runtime/disk.h"
+#include "runtime/log_servers.h"
 #include "runtime/log_store.h"
 #include "runtime/runtime.h"
 #include "runtime/source_store.h"
@@ -22,6 +23,7 @@ struct NodeWorld {
   SourceStore& sources;
   LogStore& log;
   std::span<const LogMember> log_members = {};
+  LogServers* log_servers = nullptr;
 };
 
 // Serves until the node is drained, or until `stop` is set and its shards are handed over. Waits

@@ -58,6 +58,7 @@ class LogStore {
 struct LogMember {
   std::string name;
   std::unique_ptr<LogStore> store;
+  std::string outlook = {};  // What an operator should know if it does not answer.
 };
 
 }  // namespace upwell

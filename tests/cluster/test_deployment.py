@@ -1,6 +1,7 @@
 """The steps of docs/operations.md, with loopback addresses standing in for three machines."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -25,6 +26,7 @@ class Deployment:
         self.port = free_ports(11)
         self.address = f"{self.host(1)}:{self.port}"
         self.running = {}
+        self.etcd_flags = []
         self.init()
 
     def init(self):
@@ -35,7 +37,10 @@ class Deployment:
     def command(self, kind, machine):
         words = [kind, "--config", self.root / "etc/upwell.toml"]
         if kind == "etcd":
-            return [*words, f"--member={machine}", f"--etcd-dir={self.root}/etcd-{machine}"]
+            own = (
+                f"--member={machine}" if machine in self.members else f"--host={self.host(machine)}"
+            )
+            return [*words, own, *self.etcd_flags, f"--etcd-dir={self.root}/etcd-{machine}"]
         listen = f"--listen={self.host(machine)}:{self.port}"
         return [*words, listen, "--http=off", f"--dir={self.root}/node-{machine}"]
 
@@ -81,6 +86,12 @@ class Deployment:
 
     def connect(self, role):
         return package.connect(self.address, credentials=self.credentials(role))
+
+
+def copy_running(pid, source, target):
+    os.kill(pid, signal.SIGSTOP)
+    subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+    os.kill(pid, signal.SIGCONT)
 
 
 @pytest.fixture
@@ -131,7 +142,7 @@ def test_an_etcd_member_catches_up_before_it_votes(deployment, tmp_path, disk):
 
 def test_an_old_etcd_disk_does_not_outvote_the_only_copy_of_a_write(deployment, tmp_path):
     array = deployment.connect("writer").create_array("a", shape=(4,), dtype="int8")
-    shutil.copytree(tmp_path / "etcd-1", tmp_path / "old")
+    copy_running(deployment.running["etcd", 1].pid, tmp_path / "etcd-1", tmp_path / "old")
     deployment.stop("etcd", 2)
     array[:] = 7  # Only members 1 and 3 have it, and then only member 3.
     for kind, machine in list(deployment.running):
@@ -144,7 +155,8 @@ def test_an_old_etcd_disk_does_not_outvote_the_only_copy_of_a_write(deployment, 
     for machine in MACHINES:
         deployment.start("node", machine)
     assert deployment.run("reader", "status", "--wait=4s").returncode != 0
-    assert "waiting for https://127.0.0.3" in (tmp_path / "etcd-1.log").read_text()
+    wait_until(lambda: "disk may be old" in (tmp_path / "etcd-2.log").read_text())
+    wait_until(lambda: "waiting for https://127.0.0.3" in (tmp_path / "etcd-1.log").read_text())
     deployment.start("etcd", 3)
     assert deployment.run("reader", "status", "--wait=2min").returncode == 0
     assert deployment.connect("reader")["a"][:].tolist() == [7] * 4

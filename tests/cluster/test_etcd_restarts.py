@@ -10,7 +10,7 @@ import time
 
 import pytest
 from harness import BINARY, LocalCluster, upwell, wait_until
-from test_deployment import MACHINES, Deployment
+from test_deployment import MACHINES, Deployment, copy_running
 from test_up import ETCD, assert_holds, etcd_identities, write
 
 # Each step of a rejoining member is a call of etcdctl. This one stops after each call, until the
@@ -86,12 +86,6 @@ def identities(site):
     command += [f"--key={secrets}/key.pem", "--command-timeout=60s", "member", "list", "-w=json"]
     members = json.loads(subprocess.check_output(command))["members"]
     return {one["name"]: one["ID"] for one in members if not one.get("isLearner")}
-
-
-def copy_running(pid, source, target):
-    os.kill(pid, signal.SIGSTOP)
-    subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
-    os.kill(pid, signal.SIGCONT)
 
 
 def put_back(copy, directory):

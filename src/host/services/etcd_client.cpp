@@ -48,6 +48,17 @@ Result<etcd::TxnResponse> ParseAnswer(const etcd::Txn& txn, const std::string& a
 
 }  // namespace
 
+EtcdClient::EtcdClient(std::vector<GrpcClient> members) : members_(members.size()) {
+  for (std::size_t member = 0; member < size(); ++member)
+    Replace(member, std::move(members[member]));
+}
+
+void EtcdClient::Replace(std::size_t member, GrpcClient client) {
+  const std::string address = client.address();
+  members_[member] = &clients_.try_emplace(address, std::move(client)).first->second;
+  lost_votes_.erase(member);
+}
+
 Task<Result<etcd::TxnResponse>> EtcdClient::Run(const etcd::Txn& txn) {
   Result<etcd::TxnResponse> response = etcd::TxnResponse();
   const Collect take = [&](std::size_t /*member*/, const std::string& answer) -> std::size_t {
@@ -61,9 +72,9 @@ Task<Result<etcd::TxnResponse>> EtcdClient::Run(const etcd::Txn& txn) {
 Task<Result<etcd::TxnResponse>> EtcdClient::RunOn(std::size_t member, const etcd::Txn& txn) {
   const auto answer =
       co_await Within(Now() + kCallTimeout,
-                      members_[member].Call(kTxnMethod, Bytes::Copy(txn.SerializeAsString())));
+                      members_[member]->Call(kTxnMethod, Bytes::Copy(txn.SerializeAsString())));
   if (!answer || !answer->ok())
-    co_return Error(Code::kUnavailable, "etcd: {} does not answer", members_[member].address());
+    co_return Error(Code::kUnavailable, "etcd: {} does not answer", members_[member]->address());
   co_return ParseAnswer(txn, **answer);
 }
 
@@ -131,7 +142,7 @@ Task<std::vector<std::string>> EtcdClient::FindOutvoted(const Question& question
   std::vector<std::string> addresses;
   for (const auto suspects = lost_votes_; const auto& [member, lost] : suspects) {
     if (std::ranges::count(co_await Losers(lost), member) > 0) {
-      addresses.push_back(members_[member].address());
+      addresses.push_back(members_[member]->address());
     } else {
       lost_votes_.erase(member);
     }
@@ -149,7 +160,7 @@ Task<Status> EtcdClient::Compact(std::int64_t revision) {
 
 Task<std::optional<etcd::MemberStatus>> EtcdClient::StatusOf(std::size_t member) {
   const auto answer = co_await Within(
-      Now() + kCallTimeout, members_[member].Call("/etcdserverpb.Maintenance/Status", Bytes()));
+      Now() + kCallTimeout, members_[member]->Call("/etcdserverpb.Maintenance/Status", Bytes()));
   etcd::MemberStatus status;
   if (!answer || !answer->ok() || !status.ParseFromString(**answer)) co_return std::nullopt;
   co_return status;
@@ -178,8 +189,8 @@ Task<Result<bool>> EtcdClient::MoveLeaderFrom(std::vector<std::size_t> unfit) {
   etcd::MoveLeader request;
   request.set_successor(successor.value());
   const auto moved = co_await Within(
-      Now() + kCallTimeout, members_[*leader].Call("/etcdserverpb.Maintenance/MoveLeader",
-                                                   Bytes::Copy(request.SerializeAsString())));
+      Now() + kCallTimeout, members_[*leader]->Call("/etcdserverpb.Maintenance/MoveLeader",
+                                                    Bytes::Copy(request.SerializeAsString())));
   if (!moved) co_return Error(Code::kUnavailable, "etcd: its leader did not hand over in time");
   UPWELL_CO_TRY(*moved);
   co_return true;
@@ -193,7 +204,7 @@ Task<Status> EtcdClient::Call(std::string method, Bytes request, std::size_t nee
   Signal try_ended;
   auto try_member = [&](std::size_t member) -> Task<> {
     const MonotonicTime began = Now();
-    auto answer = co_await members_[member].Call(method, request);
+    auto answer = co_await members_[member]->Call(method, request);
     if (decided()) co_return;
     if (answer.ok()) {
       stretch_ = {2 * (Now() - began), Now() + kStretchLife};

@@ -23,7 +23,10 @@ class EtcdClient {
     std::function<bool(const etcd::TxnResponse&, const etcd::TxnResponse&)> alike;
   };
 
-  explicit EtcdClient(std::vector<GrpcClient> members) : members_(std::move(members)) {}
+  explicit EtcdClient(std::vector<GrpcClient> members);
+
+  // Calls that are under way go on with the old one.
+  void Replace(std::size_t member, GrpcClient client);
 
   std::size_t size() const { return members_.size(); }
 
@@ -56,7 +59,8 @@ class EtcdClient {
   Task<Status> Call(std::string method, Bytes request, std::size_t needed, Collect collect);
   Task<std::optional<etcd::MemberStatus>> StatusOf(std::size_t member);
 
-  std::vector<GrpcClient> members_;
+  std::map<std::string, GrpcClient> clients_;  // By address, those of former members too.
+  std::vector<GrpcClient*> members_;
   std::size_t preferred_ = 0;  // The last to win.
   struct {
     Duration delay{};

@@ -96,12 +96,22 @@ bool HeadsAlike(const Head& one, const Head& other, const Head& known) {
          (one.number >= known.number) == (other.number >= known.number);
 }
 
-class EtcdLogStore final : public LogStore {
+class EtcdLogStore final : public MovableLogStore {
  public:
-  EtcdLogStore(EtcdClient client, const EtcdOptions& options)
-      : client_(std::move(client)),
+  using Connect = std::function<GrpcClient(const std::string& endpoint)>;
+
+  EtcdLogStore(std::vector<GrpcClient> members, Connect connect, const EtcdOptions& options)
+      : client_(std::move(members)),
+        connect_(std::move(connect)),
         on_this_machine_(options.on_this_machine),
-        root_(options.prefix + kLayoutVersion) {}
+        root_(options.prefix + kLayoutVersion),
+        head_(HeadKey(options.prefix)) {}
+
+  void MoveMember(std::size_t index, const std::string& endpoint, bool on_this_machine) override {
+    client_.Replace(index, connect_(endpoint));
+    std::erase(on_this_machine_, index);
+    if (on_this_machine) on_this_machine_.push_back(index);
+  }
 
   Task<Result<bool>> Append(std::uint64_t number, std::string batch) override {
     const std::string key = Key(batch.size() < kLargeBatchBytes ? "small/" : "large/", number);
@@ -344,9 +354,10 @@ class EtcdLogStore final : public LogStore {
   }
 
   EtcdClient client_;
-  const std::vector<std::size_t> on_this_machine_;
+  const Connect connect_;
+  std::vector<std::size_t> on_this_machine_;
   const std::string root_;
-  const std::string head_ = root_ + "head";
+  const std::string head_;
   const std::string snapshot_ = root_ + "snapshot";
   Head known_;  // As a majority gave it, with any later number that fitted.
   bool in_doubt_ = false;
@@ -357,19 +368,26 @@ class EtcdLogStore final : public LogStore {
 
 }  // namespace
 
-Result<std::unique_ptr<LogStore>> OpenEtcdLogStore(HostRuntime& runtime, EtcdOptions options) {
+std::string HeadKey(const std::string& prefix) { return prefix + kLayoutVersion + "head"; }
+
+Result<std::unique_ptr<MovableLogStore>> OpenEtcdLogStore(HostRuntime& runtime,
+                                                          EtcdOptions options) {
   if (options.endpoints.empty()) {
     return Error(Code::kInvalidArgument, "etcd has no endpoints; list its members as HOST:PORT");
   }
   Result<std::shared_ptr<const TlsContext>> tls = std::shared_ptr<const TlsContext>();
   if (options.tls) tls = LoadTlsContext(*options.tls);
   UPWELL_TRY(tls);
+  const auto connect = [&runtime, context = *tls](const std::string& endpoint) {
+    return GrpcClient(runtime, {endpoint, ParseAddress(endpoint)->host, TlsPeer::Kind::kEtcdGrpc},
+                      context);
+  };
   std::vector<GrpcClient> members;
   for (const std::string& endpoint : options.endpoints) {
-    UPWELL_LET(address, ParseAddress(endpoint));
-    members.emplace_back(runtime, TlsPeer{endpoint, address.host, TlsPeer::Kind::kEtcdGrpc}, *tls);
+    UPWELL_TRY(ParseAddress(endpoint));
+    members.push_back(connect(endpoint));
   }
-  return {std::make_unique<EtcdLogStore>(EtcdClient(std::move(members)), options)};
+  return {std::make_unique<EtcdLogStore>(std::move(members), connect, options)};
 }
 
 }  // namespace upwell

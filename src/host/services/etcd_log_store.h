@@ -19,7 +19,17 @@ struct EtcdOptions {
   std::vector<std::size_t> on_this_machine = {};  // Indexes into `endpoints`.
 };
 
+class MovableLogStore : public LogStore {
+ public:
+  // Requires a valid address.
+  virtual void MoveMember(std::size_t index, const std::string& endpoint, bool on_this_machine) = 0;
+};
+
+// The key that holds the number of the last batch.
+std::string HeadKey(const std::string& prefix);
+
 // Connects on first use, so it succeeds while etcd is down.
-Result<std::unique_ptr<LogStore>> OpenEtcdLogStore(HostRuntime& runtime, EtcdOptions options);
+Result<std::unique_ptr<MovableLogStore>> OpenEtcdLogStore(HostRuntime& runtime,
+                                                          EtcdOptions options);
 
 }  // namespace upwell

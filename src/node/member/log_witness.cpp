@@ -51,7 +51,8 @@ Task<Status> LogWitness::Await(std::function<Status()> listen) {
           "node with trust_log_through = {}",
           fmt::join(absent, ", "), batch);
     }
-    if ((Unheard().empty() || HasMoved()) && !HasHeardEnough() && !membership_.archive_seen()) {
+    const bool archive_may_do = Unheard().empty() || HasMoved() || !list_.Excused(heard_).empty();
+    if (archive_may_do && !HasHeardEnough() && !membership_.archive_seen()) {
       const Status checked = co_await membership_.CheckLogAgainstArchive();
       if (checked.code() == Code::kDataLoss) co_return checked;
     }
@@ -109,7 +110,7 @@ std::set<NodeId> LogWitness::Unheard() const {
 
 bool LogWitness::HasHeardEnough() const {
   const LogState& state = log_.state();
-  const std::set<NodeId> witnesses = Witnesses(state);
+  std::set<NodeId> witnesses = Witnesses(state);
   if (witnesses.empty() || (Unheard().empty() && membership_.archive_seen())) return true;
   // A machine that was left alone has acknowledged edits with no second bookmark.
   bool has_members = false;
@@ -119,6 +120,9 @@ bool LogWitness::HasHeardEnough() const {
     member_heard |= heard_.contains(member.node);
   }
   if (has_members && !member_heard) return false;
+  if (membership_.archive_seen()) {
+    for (const NodeId node : list_.Excused(heard_)) witnesses.erase(node);
+  }
   // Nodes that all have new addresses cannot find each other, so the archive's word must do.
   if (HasMoved() && membership_.archive_seen()) return true;
   std::vector<NodeId> in_doubt;

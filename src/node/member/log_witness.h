@@ -8,6 +8,7 @@
 #include "node/common/options.h"
 #include "node/member/log_witness.pb.h"
 #include "node/member/membership.h"
+#include "node/member/witness_list.h"
 #include "node/replica/follower.h"
 #include "node/replica/log_bookmark.h"
 #include "rpc/caller.h"
@@ -23,12 +24,13 @@ using WitnessMethod = PeerMethod<116, pb::Empty, pb::WitnessResponse>;
 class LogWitness {
  public:
   LogWitness(const LogView& log, const NodeOptions& options, Caller& caller, Follower& follower,
-             const LogBookmark& bookmark, Membership& membership)
+             const LogBookmark& bookmark, const WitnessList& list, Membership& membership)
       : log_(log),
         options_(options),
         caller_(caller),
         follower_(follower),
         bookmark_(bookmark),
+        list_(list),
         membership_(membership) {}
 
   // Returns once enough witnesses are heard, or a node runs that has heard them. Calls `listen`
@@ -49,6 +51,7 @@ class LogWitness {
   Caller& caller_;
   Follower& follower_;
   const LogBookmark& bookmark_;
+  const WitnessList& list_;
   Membership& membership_;
   std::map<NodeId, bool> heard_;  // Whether each is sure.
   Future<bool> trusted_;

@@ -1,5 +1,7 @@
 #include "node/operator/status_service.h"
 
+#include <set>
+
 #include "log/catalog_rules.h"
 #include "log/datasets.h"
 #include "node/access/access_control.h"
@@ -64,6 +66,13 @@ Task<> StatusService::ProbeLogMembers(pb::StatusResponse& status) const {
     status.add_problems(
         fmt::format("the etcd member at {} has damaged data, and is outvoted; restart it", name));
   }
+  std::set<std::string> outlooks;
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    const std::string& outlook = log_members_[i].outlook;
+    if (const auto& answer = answers[i]; !(answer && answer->ok()) && !outlook.empty())
+      outlooks.insert(outlook);
+  }
+  for (const std::string& outlook : outlooks) status.add_problems(outlook);
 }
 
 void StatusService::ReadGauges() {

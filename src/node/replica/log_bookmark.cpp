@@ -103,6 +103,7 @@ Task<Status> LogBookmark::Load() {
     if (slot != kUnsyncedSlot) next_slot_ = (slot + 1) % kSyncedSlots;
   }
   for (const FileEntry& other : files) is_copy_ |= loaded_ && BatchReached(other) > loaded_->batch;
+  if (loaded_) found_ = {*loaded_, !is_copy_};
   co_return Status();
 }
 

@@ -48,6 +48,12 @@ class LogBookmark {
   NodeId node() const { return IsOfThisLog() ? NodeId{loaded_->node} : NodeId{}; }
   // Whether the bookmark is in the very file that the node wrote. A copy may be an old one.
   bool IsSure() const { return IsOfThisLog() && !is_copy_; }
+  // What `Load` found, of whatever log it is.
+  struct Found {
+    Place place;
+    bool is_sure = false;
+  };
+  const Found& found() const { return found_; }
 
   // Moves the bookmark along with the log. Requires that `Check` passed.
   Task<> Run();
@@ -98,6 +104,7 @@ class LogBookmark {
   RelayTree tree_;
   std::shared_ptr<File> file_;
   std::optional<Place> loaded_;
+  Found found_;
   bool batch_differs_ = false;
   bool had_left_ = false;
   bool is_copy_ = false;

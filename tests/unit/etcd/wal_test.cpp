@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "etcd/wal.pb.h"
+#include "host/services/etcd.pb.h"
 
 namespace upwell {
 namespace {
@@ -94,6 +95,29 @@ TEST_F(EtcdLog, AMemberStartsOnWhatTheDiskHasAndNotOnThePageCache) {
   close(file);
   if (!can_drop) GTEST_SKIP() << "this file system keeps its files in memory";
   EXPECT_FALSE(still_cached);
+}
+
+TEST_F(EtcdLog, ItsReachCountsOnlyAppendsThatCanSucceedInOneClustersLog) {
+  std::uint64_t index = 0;
+  const auto reach_after = [&](int batch, const std::string& head_key = "head") {
+    etcd::Txn txn;
+    txn.add_then()->mutable_put();
+    etcd::Put& head = *txn.add_then()->mutable_put();
+    head.set_key(head_key);
+    head.set_value(std::to_string(batch));
+    pb::EtcdWalRequest request;
+    request.set_txn(txn.SerializeAsString());
+    pb::EtcdWalEntry entry;
+    entry.set_index(++index);
+    entry.set_request(request.SerializeAsString());
+    Add(Record::ENTRY, entry.SerializeAsString());
+    EXPECT_TRUE(End().ok());
+    return ReadEtcdLog(dir)->reach;
+  };
+  EXPECT_EQ(reach_after(1), 1);
+  EXPECT_EQ(reach_after(3), 1);  // A deposed leader was given it.
+  EXPECT_EQ(reach_after(2), 2);
+  EXPECT_EQ(reach_after(3, "another head"), 0);
 }
 
 TEST_F(EtcdLog, ATornLastWriteDoesNotCount) {

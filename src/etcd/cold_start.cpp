@@ -1,0 +1,111 @@
+#include "etcd/cold_start.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/status.h"
+#include "etcd/ensemble.h"
+
+namespace upwell {
+namespace {
+
+using State = MemberStatus::State;
+
+constexpr std::size_t kMaxNodesNamed = 8;
+
+// The first quorum has those that run and the longest log. A shorter one's tail may be overruled.
+std::uint64_t ReachOfFirstQuorum(const std::vector<MemberStatus>& roll) {
+  const RaftPosition longest = std::ranges::max(roll, {}, &MemberStatus::log_end).log_end;
+  std::uint64_t reach = 0;
+  for (const MemberStatus& member : roll) {
+    const bool leads = member.state == State::kRunning || member.log_end == longest;
+    if (member.state != State::kAbsent)
+      reach = std::max(reach,
+                       leads ? member.reach : std::min(member.reach, member.last_committed_batch));
+  }
+  return reach;
+}
+
+// Fewer machines may be in doubt than have noted each commit.
+Status CheckEnoughAreSure(const pb::Witnesses& list,
+                          const std::vector<pb::Testimony>& testimonies) {
+  std::set<std::uint32_t> sure;
+  for (const pb::Testimony& one : testimonies) {
+    if (one.is_sure() && one.cluster_id() == list.cluster_id() && one.life() == list.life())
+      sure.insert(one.node());
+  }
+  std::vector<std::uint32_t> nodes;
+  std::set<std::uint32_t> machines;
+  for (int i = 0; i < list.nodes_size(); ++i) {
+    if (sure.contains(list.nodes(i))) continue;
+    if (nodes.size() < kMaxNodesNamed) nodes.push_back(list.nodes(i));
+    machines.insert(list.machines(i));
+  }
+  if (machines.size() < list.bookmarks() && !sure.empty()) return {};
+  return Error(Code::kUnavailable,
+               "too many nodes are absent, or have a `dir` that is empty or a copy, such as {}",
+               fmt::join(nodes, ", "));
+}
+
+}  // namespace
+
+Status CheckAbsentAreNotNeeded(const std::vector<MemberStatus>& roll,
+                               const std::vector<pb::Testimony>& testimonies) {
+  const auto is_sure = [](const MemberStatus& member) {
+    return member.state == State::kRunning ||
+           (member.state == State::kWaiting && member.is_original &&
+            member.log_end != RaftPosition());
+  };
+  if (std::cmp_less(std::ranges::count_if(roll, is_sure), MajorityOf(roll.size())))
+    return {Code::kUnavailable, "no majority of the members is here with its original data"};
+  const std::uint64_t reach = ReachOfFirstQuorum(roll);
+  std::vector<const pb::Testimony*> best_informed;
+  for (const pb::Testimony& one : testimonies) {
+    if (one.batch() > reach) {
+      return Error(Code::kUnavailable,
+                   "node {} has read batch {}, and the members here have shown only batch {}",
+                   one.node(), one.batch(), reach);
+    }
+    const pb::Witnesses& list = one.witnesses();
+    if (list.nodes().empty() || list.nodes_size() != list.machines_size()) continue;
+    if (!best_informed.empty() && best_informed.front()->batch() < one.batch())
+      best_informed.clear();
+    if (best_informed.empty() || best_informed.front()->batch() == one.batch())
+      best_informed.push_back(&one);
+  }
+  Status status(Code::kUnavailable, "no node has said how far it has read the log");
+  for (const pb::Testimony* one : best_informed) {
+    status = CheckEnoughAreSure(one->witnesses(), testimonies);
+    if (status.ok()) break;
+  }
+  return status;
+}
+
+std::vector<int> MembersIn(const std::vector<MemberStatus>& roll, State state) {
+  std::vector<int> members;
+  for (int member = 0; member < std::ssize(roll); ++member) {
+    if (roll[member].state == state) members.push_back(member);
+  }
+  return members;
+}
+
+bool IsSuperseded(const MemberLog& log, const std::vector<MemberStatus>& roll) {
+  return log.last_batch > 0 && std::ranges::any_of(roll, [&](const MemberStatus& other) {
+           return log.end >= other.log_end && log.last_batch < other.last_committed_batch;
+         });
+}
+
+NextStep DecideStart(const std::vector<MemberStatus>& roll, int own, bool trusted) {
+  if (MembersIn(roll, State::kRunning).size() > roll.size() / 2) return NextStep::kRejoin;
+  if (!trusted && !MembersIn(roll, State::kAbsent).empty()) return NextStep::kWait;
+  const std::vector<int> waiting = MembersIn(roll, State::kWaiting);
+  const int longest =
+      *std::ranges::max_element(waiting, {}, [&](int member) { return roll[member].log_end; });
+  if (roll[longest].log_end == RaftPosition{})
+    return waiting.size() == roll.size() ? NextStep::kGiveUp : NextStep::kWait;
+  return longest == own ? NextStep::kStart : NextStep::kWait;
+}
+
+}  // namespace upwell

@@ -1,0 +1,60 @@
+// Decides when a machine that stands by takes a member's place in etcd.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "etcd/cold_start.h"
+#include "etcd/ensemble.h"
+#include "host/services/etcd_roster.h"
+
+namespace upwell {
+
+// A machine that runs `upwell etcd`.
+struct Candidate {
+  std::vector<std::string> founders;  // The setting `etcd`.
+  std::string host;
+  std::optional<int> founder = {};  // Its own place in that setting.
+  std::string rack = {};
+};
+
+// Each place keeps its port. Of founders that share a host, each can only have its own place.
+std::optional<std::string> AddressIn(const Candidate& own, int place);
+std::optional<int> PlaceOf(const Candidate& own, const EtcdRoster& roster);
+
+// Which other members one member takes for dead.
+class Absences {
+ public:
+  explicit Absences(Duration patience) : patience_(patience) {}
+
+  // Gives those that have not run for that long, if the nodes have appended meanwhile. Nodes refuse
+  // an etcd that was put back, whose absent member may be the only one with the newest log.
+  std::vector<std::string> Note(const EtcdView& view, const std::vector<MemberStatus>& roll,
+                                MonotonicTime now);
+
+ private:
+  struct Absence {
+    MonotonicTime since;
+    std::string head;
+  };
+
+  Duration patience_;
+  std::map<std::string, Absence> absences_;  // By address.
+};
+
+// Those whose members a majority take for dead. If there is none, those that were given to a rack
+// which has another member, provided that this machine's rack has none.
+std::vector<int> WantedPlaces(const Candidate& own, const EtcdView& view);
+
+// Whether a machine in another rack should get the first try.
+bool WouldShareRack(const Candidate& own, const EtcdView& view, int place);
+
+// Whether a wanted place may be taken now. The members that run must be a majority, and must all
+// agree. One change is finished before the next begins.
+bool MayTake(int place, const EtcdView& view, const std::vector<MemberStatus>& roll,
+             const EtcdEnsemble::Seating& seating);
+
+}  // namespace upwell

@@ -1,0 +1,115 @@
+#include "etcd/watcher.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/status.h"
+#include "etcd/member_directory.h"
+#include "etcd/roll_call.h"
+#include "host/services/etcd_log_store.h"
+#include "host/services/peer_port.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kWatchPeriod = 1s;
+constexpr Duration kTimeToHandOver = 5s;
+
+// A member that has applied a new write lacks nothing, whatever its directory was before.
+Task<> MarkOnceCurrent(const OwnPlace& place, int own) {
+  if (IsOriginal(place.dir())) co_return;
+  const auto log = OpenEtcdLogStore(
+      place.runtime(), {.endpoints = {place.roster().members[own]}, .tls = place.Ensemble().tls()});
+  while (log.ok() && !(co_await (*log)->Barrier()).ok()) co_await Sleep(kWatchPeriod / 10);
+  const Status marked = log.ok() ? MarkOriginal(place.dir()) : log.status();
+  if (!marked.ok()) spdlog::warn("{}", marked.message());
+}
+
+// With no leader, etcd itself would show only what it has applied, or would not answer at all.
+Task<> TellReach(const OwnPlace& place, int own, const std::vector<MemberStatus>& roll) {
+  using enum MemberStatus::State;
+  const std::vector<int> waiting = MembersIn(roll, kWaiting);
+  if (waiting.empty() || MembersIn(roll, kAbsent).empty() ||
+      MembersIn(roll, kRunning).size() >= MajorityOf(roll.size()))
+    co_return;
+  const Result<MemberLog> log = ReadEtcdLog(place.dir());
+  if (!log.ok()) co_return;
+  const EtcdRoster& roster = place.roster();
+  pb::MemberWord word;
+  word.set_address(roster.members[own]);
+  word.set_reach(log->reach);
+  for (const int member : waiting)
+    co_await TellMember(place.runtime(), *place.tls(), PeerAddressOf(roster.members[member]), word);
+}
+
+Task<> Report(OwnPlace& place, int own, const EtcdView& view, std::vector<std::string> missing) {
+  const pb::MemberReport& stored = view.reports[own];
+  if (view.roster.generation == 0 && missing.empty() && stored.missing().empty()) co_return;
+  pb::MemberReport report;
+  report.set_address(view.roster.members[own]);
+  report.set_generation(view.roster.generation);
+  report.mutable_missing()->Add(missing.begin(), missing.end());
+  report.set_rack(place.options().own.rack);
+  if (report.SerializeAsString() == stored.SerializeAsString()) co_return;
+  if (!missing.empty()) spdlog::warn("taking {} for dead", fmt::join(missing, " and "));
+  co_await place.Put(ReportKey(own), report.SerializeAsString());
+}
+
+Task<> WatchWhileSeated(OwnPlace& place) {
+  const std::optional<int> own = place.index();
+  if (!own) co_return;
+  Scope marking;
+  marking.Spawn(MarkOnceCurrent(place, *own));
+  Absences absences(place.options().replace_after);
+  for (bool has_quorum = true;; co_await Sleep(kWatchPeriod)) {
+    const std::optional<EtcdView> view = co_await place.Look(/*everywhere=*/!has_quorum);
+    const auto roll = co_await CallRoll(place, {MemberStatus::State::kRunning});
+    if (place.index() != own) co_return;
+    co_await TellReach(place, *own, roll);
+    has_quorum = MembersIn(roll, MemberStatus::State::kRunning).size() >= MajorityOf(roll.size());
+    if (!has_quorum) {
+      absences = Absences(place.options().replace_after);
+    } else if (view && view->roster == place.roster()) {
+      co_await Report(place, *own, *view, absences.Note(*view, roll, Now()));
+    }
+  }
+}
+
+Status WatchMember(const MemberOptions& options, pid_t member) {
+  UPWELL_LET(runtime, HostRuntime::Create());
+  UPWELL_LET(place, OwnPlace::Open(*runtime, options));
+  runtime->Run(WatchWhileSeated(*place));
+  spdlog::warn("another machine has taken this member's place, so it stops");
+  kill(member, SIGTERM);
+  runtime->Run([]() -> Task<> { co_await Sleep(kTimeToHandOver); }());
+  kill(member, SIGKILL);
+  return {};
+}
+
+}  // namespace
+
+Result<Watcher> Watcher::Fork(const MemberOptions& options) {
+  Fd start(eventfd(0, EFD_CLOEXEC));
+  const pid_t member = getpid();
+  const pid_t child = start.valid() ? fork() : -1;
+  if (child < 0) return SystemError(Code::kIoError, "start a process");
+  if (child > 0) return Watcher(std::move(start));
+  std::signal(SIGPIPE, SIG_IGN);
+  if (eventfd_t count = 0; prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == member &&
+                           eventfd_read(start.get(), &count) == 0) {
+    const Status watched = WatchMember(options, member);
+    if (!watched.ok()) spdlog::error("cannot watch the other members: {}", watched.message());
+  }
+  _exit(0);
+}
+
+Status Watcher::Begin() const {
+  return eventfd_write(start_.get(), 1) == 0 ? Status()
+                                             : SystemError(Code::kIoError, "wake a process");
+}
+
+}  // namespace upwell

@@ -1,0 +1,89 @@
+#include "node/member/witness_list.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/member/small_file.h"
+#include "node/replica/log_bookmark.h"
+
+namespace upwell {
+namespace {
+
+constexpr const char* kWitnessFile = "witnesses";
+// Machines that fail together, or are stopped together, stay witnesses.
+constexpr int kTimeoutsUntilLongGone = 10;
+constexpr int kSurveysPerTimeout = 10;
+
+}  // namespace
+
+Task<> WitnessList::Run() {
+  std::string saved = co_await ReadSmallFile(disk_, kWitnessFile);
+  if (!list_.ParseFromString(saved)) list_.Clear();
+  int told = list_.long_gone_size();
+  for (std::uint64_t surveyed = 0;; co_await Sleep(options_.failure_timeout / kSurveysPerTimeout)) {
+    while (!log_.InGoodStanding() || log_.state().last_batch == surveyed) co_await log_.NextBatch();
+    surveyed = log_.state().last_batch;
+    list_ = Survey();
+    const std::string text = list_.SerializeAsString();
+    if (text == saved || !(co_await WriteSmallFile(runtime_, disk_, kWitnessFile, text)).ok())
+      continue;
+    saved = text;
+    if (std::exchange(told, list_.long_gone_size()) < list_.long_gone_size())
+      spdlog::info("a start after a full stop will not wait for {} node(s) that are down", told);
+  }
+}
+
+bool WitnessList::IsLongGone(MemberId member) const {
+  const pb::Found& found = log_.state().found;
+  return list_.cluster_id() == found.cluster_id() && list_.life() == found.life() &&
+         !log_.state().InGoodStanding(member) &&
+         std::ranges::count(list_.long_gone(), Raw(member)) > 0;
+}
+
+pb::Witnesses WitnessList::Survey() {
+  const LogState& state = log_.state();
+  const bool by_machine = names_all_ && SpansMachines(state);
+  const auto gone_before = std::exchange(gone_since_, {});
+  std::map<std::string_view, NodeId> firsts;  // Of each machine.
+  pb::Witnesses list;
+  for (const auto& [id, node] : state.nodes) {
+    if (node.drained || node.member == MemberId{}) continue;
+    if (!state.InGoodStanding(node.member)) {
+      const auto known = gone_before.find(node.member);
+      const MonotonicTime since = known == gone_before.end() ? Now() : known->second;
+      gone_since_[node.member] = since;
+      if (IsLongGone(node.member) ||
+          Now() > since + kTimeoutsUntilLongGone * options_.failure_timeout) {
+        list.add_long_gone(Raw(node.member));
+        continue;
+      }
+    }
+    if (!names_all_) continue;
+    const std::string& machine = node.registration.machine();
+    list.add_nodes(Raw(id));
+    list.add_machines(
+        Raw(by_machine && !machine.empty() ? firsts.emplace(machine, id).first->second : id));
+    list.set_bookmarks(2);
+  }
+  if (list.ByteSizeLong() == 0) return list;
+  list.set_cluster_id(state.found.cluster_id());
+  list.set_life(state.found.life());
+  return list;
+}
+
+// One machine's word is not enough: it may have been the last to stop, and then stayed away.
+std::set<NodeId> WitnessList::Excused(const std::map<NodeId, bool>& heard) const {
+  const LogState& state = log_.state();
+  std::set<NodeId> excused;
+  std::vector<NodeId> sure;
+  for (const auto& [id, node] : state.nodes) {
+    const auto word = heard.find(id);
+    if (word == heard.end() && IsLongGone(node.member)) excused.insert(id);
+    if (word != heard.end() && word->second) sure.push_back(id);
+  }
+  const auto is_apart = [&, by_machine = SpansMachines(state)](NodeId node) {
+    return node != sure.front() && !(by_machine && state.ShareMachine(node, sure.front()));
+  };
+  return std::ranges::any_of(sure, is_apart) ? excused : std::set<NodeId>();
+}
+
+}  // namespace upwell

@@ -1,0 +1,46 @@
+// Remembers, on a node's disk, which nodes may have noted the log's last commits.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "node/common/options.h"
+#include "node/member/witness_list.pb.h"
+#include "node/replica/log_view.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace upwell {
+
+// A node that this one has long seen the log go on without is no witness. To note a commit it would
+// have had to register again, and the others' bookmarks would then be past the end of an old log.
+class WitnessList {
+ public:
+  // With `names_all`, the list also serves those who cannot read the log.
+  WitnessList(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
+              bool names_all)
+      : log_(log), options_(options), runtime_(runtime), disk_(disk), names_all_(names_all) {}
+
+  // Loads the list, and keeps it up to date once the node has registered.
+  Task<> Run();
+
+  // It may be of another life of the cluster.
+  const pb::Witnesses& list() const { return list_; }
+
+  // The nodes that a start need not wait for, given whether each of those heard is sure.
+  std::set<NodeId> Excused(const std::map<NodeId, bool>& heard) const;
+
+ private:
+  bool IsLongGone(MemberId member) const;
+  pb::Witnesses Survey();
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  Disk& disk_;
+  const bool names_all_;
+  pb::Witnesses list_;
+  std::map<MemberId, MonotonicTime> gone_since_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,166 @@
+"""Machines of etcd die for good, and the cluster comes back and replaces them with no operator."""
+
+# ruff: noqa: F811
+
+import json
+import shutil
+import signal
+
+import pytest
+from harness import wait_until
+from test_deployment import MACHINES, Deployment, copy_running
+from test_etcd_restarts import put_back, site, stop_all  # noqa: F401
+
+import upwell
+
+SOON = "--replace-after=2s"
+
+
+def await_log(site, name, text):
+    wait_until(lambda: text in (site.root / f"{name}.log").read_text(), 120)
+
+
+def await_marks(site, machines):
+    """A member is marked as no copy a moment after its first write."""
+    marks = [site.root / f"etcd-{machine}/member/original" for machine in machines]
+    wait_until(lambda: all(mark.exists() and mark.read_text() for mark in marks))
+
+
+def boot(site, *machines):
+    for machine in machines:
+        site.start("etcd", machine)
+        site.start("node", machine)
+
+
+def count_on(site, expected):
+    """Reads the cell and overwrites it, which takes etcd, two copies and the notaries."""
+    nodes = [machine for kind, machine in site.running if kind == "node"]
+    site.address = ",".join(f"{site.host(machine)}:{site.port}" for machine in nodes)
+    wait_until(lambda: site.run("admin", "flush").returncode == 0, 120)
+    array = upwell.connect(site.address, credentials=site.credentials("writer"), timeout=120)["a"]
+    assert array[0] == expected
+    array[0] = expected + 1
+
+
+def status(site):
+    return json.loads(site.run("reader", "status", "--json").stdout or '{"nodes": []}')
+
+
+def await_whole(site):
+    """Until all that runs is up, with every copy, notary and member of etcd."""
+
+    def is_whole():
+        report = status(site)
+        up = [node for node in report["nodes"] if node["state"] == "up"]
+        return (
+            len(up) == sum(kind == "node" for kind, _ in site.running)
+            and report["safe"]
+            and not report["shards_moving"]
+            and any(node["committer"] for node in up)
+            and sum(node["notary_now"] for node in up) == 3
+            and not any(node["problems"] for node in up)
+        )
+
+    wait_until(is_whole, 120)
+
+
+def test_two_machines_come_back_from_a_power_cut_and_then_restart_a_member(site):
+    await_marks(site, MACHINES)
+    site.stop("etcd", 2)  # So only one of the two has the last write.
+    count_on(site, 1)
+    stop_all(site)
+    boot(site, 1, 2)
+    count_on(site, 2)
+    wait_until(lambda: "no machine stands by" in site.run("reader", "status").stdout)
+
+    site.stop("etcd", 2, signal.SIGTERM)
+    site.start("etcd", 2)
+    count_on(site, 3)
+
+    boot(site, 3)
+    await_whole(site)
+    site.stop("etcd", 1)
+    count_on(site, 4)
+    site.stop("etcd", 2)  # The first now returns to one that runs, and has more than it.
+    site.start("etcd", 1)
+    count_on(site, 5)
+
+
+@pytest.mark.parametrize("old", ["etcd, which passes for the original", "a whole machine"])
+def test_an_old_disk_and_a_member_that_lags_wait_for_the_third(site, old):
+    root = site.root
+    await_marks(site, MACHINES)
+    site.stop("etcd", 2)
+    site.stop("node", 2)
+    site.stop("node", 1)
+    shutil.copytree(root / "node-1", root / "old-node")
+    copy_running(site.running["etcd", 1].pid, root / "etcd-1", root / "old-etcd")
+    site.start("node", 1)
+    count_on(site, 1)
+    stop_all(site)
+    if old == "a whole machine":
+        put_back(root / "old-node", root / "node-1")
+        put_back(root / "old-etcd", root / "etcd-1")
+    else:
+        for folder in ("member/wal", "member/snap"):
+            put_back(root / "old-etcd" / folder, root / "etcd-1" / folder)
+    boot(site, 1, 2)
+    for name in ("etcd-1", "etcd-2"):
+        await_log(site, name, "original data" if old == "a whole machine" else "has read batch")
+    boot(site, 3)
+    count_on(site, 2)
+
+
+def test_every_first_machine_dies_in_turn_and_the_rest_outlast_a_power_cut(tmp_path):
+    site = Deployment(tmp_path)
+    site.etcd_flags = [SOON]
+    try:
+        site.found()
+        site.connect("writer").create_array("a", shape=(1,), dtype="int32")[:] = 1
+        for dead in MACHINES:
+            site.start("node", dead + 3)
+            await_whole(site)
+            site.stop("etcd", dead)
+            site.stop("node", dead)
+            site.start("etcd", dead + 3)
+            count_on(site, dead)
+            await_whole(site)
+        await_log(site, "node-4", "will not wait for 3 node(s)")
+        await_marks(site, (4, 5, 6))
+        stop_all(site)
+
+        site.etcd_flags = []
+        for machine in (1, 2):  # They still take themselves for a majority.
+            site.start("etcd", machine)
+        boot(site, 4, 5)
+        count_on(site, 4)
+        for name in ("etcd-1", "etcd-2"):
+            await_log(site, name, "stands by")
+
+        for kind in ("etcd", "node"):  # Its settings name no member, so it asks the archive.
+            shutil.rmtree(tmp_path / f"{kind}-6")
+        boot(site, 6)
+        await_whole(site)
+        count_on(site, 5)
+    finally:
+        site.scrap()
+
+
+def test_three_of_five_members_start_and_the_other_two_are_replaced(tmp_path):
+    site = Deployment(tmp_path, members=range(1, 6))
+    site.etcd_flags = [SOON]
+    try:
+        site.found()
+        site.connect("writer").create_array("a", shape=(1,), dtype="int32")[:] = 1
+        await_marks(site, site.members)
+        stop_all(site)
+        for machine in (3, 4, 5, 6, 7):
+            site.start("etcd", machine)
+        for machine in MACHINES:
+            site.start("node", machine)
+        await_whole(site)
+        for machine in (3, 4):
+            site.stop("etcd", machine)
+        count_on(site, 1)
+    finally:
+        site.scrap()

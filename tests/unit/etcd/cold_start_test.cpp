@@ -1,0 +1,163 @@
+#include "etcd/cold_start.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <bit>
+#include <random>
+
+namespace upwell {
+namespace {
+
+using State = MemberStatus::State;
+
+// Members of any log length come up in any order, and look at the roll in any order.
+TEST(RollCall, TheFirstQuorumHoldsTheLongestLogAndTheRestRejoin) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 3000; ++round) {
+    std::vector<MemberStatus> roll(1 + round % 3 * 2);
+    for (MemberStatus& member : roll) member.log_end = {1 + random() % 2, 1 + random() % 3};
+    const RaftPosition longest = std::ranges::max(roll, {}, &MemberStatus::log_end).log_end;
+    std::size_t started = 0;
+    for (int turn = 0; turn < 1000; ++turn) {
+      const int own = static_cast<int>(random() % roll.size());
+      if (roll[own].state == State::kAbsent) roll[own].state = State::kWaiting;
+      if (roll[own].state != State::kWaiting) continue;
+      const NextStep step = DecideStart(roll, own, false);
+      if (step == NextStep::kWait) continue;
+      ASSERT_EQ(step, started > roll.size() / 2 ? NextStep::kRejoin : NextStep::kStart);
+      ASSERT_TRUE(started > 0 || roll[own].log_end == longest);
+      roll[own].state = State::kRunning;
+      ++started;
+    }
+    ASSERT_EQ(started, roll.size());
+  }
+}
+
+TEST(RollCall, AMemberWithoutALogNeverStarts) {
+  const MemberStatus empty{State::kWaiting};
+  EXPECT_EQ(DecideStart({empty, {State::kRunning}, {State::kAbsent}}, 0, true), NextStep::kWait);
+  EXPECT_EQ(DecideStart({empty, empty, empty}, 0, false), NextStep::kGiveUp);
+}
+
+constexpr std::uint64_t kWrite = 8;  // The batch of the last acknowledged commit.
+
+MemberStatus Waiting(std::uint64_t batch, bool is_original = true) {
+  return {State::kWaiting, {1, batch}, batch - 1, batch, is_original};
+}
+
+pb::Testimony Said(int node, std::uint64_t batch, const std::vector<int>& machines,
+                   int bookmarks = 2) {
+  pb::Testimony said;
+  said.set_node(node);
+  said.set_batch(batch);
+  said.set_is_sure(true);
+  pb::Witnesses& list = *said.mutable_witnesses();
+  list.set_bookmarks(bookmarks);
+  for (const int machine : machines) {
+    list.add_nodes(list.nodes_size() + 1);
+    list.add_machines(machine);
+  }
+  return said;
+}
+
+enum class OldDisk : std::uint8_t {
+  kCopyOfEtcd,
+  kSnapshotOfEtcd,
+  kCopyOfAll,
+  kSnapshotOfEtcdAndCopyOfNode,
+  kSnapshotOfAll
+};
+
+// Each machine has a member and a node. The sets have a bit for each machine.
+struct PowerCut {
+  int machines;
+  unsigned logged;
+  unsigned noted;
+  unsigned absent;
+  unsigned old;
+  OldDisk kind;
+
+  bool Starts() const {
+    using enum OldDisk;
+    const bool node_is_old = kind != kCopyOfEtcd && kind != kSnapshotOfEtcd;
+    std::vector<int> all;
+    for (int i = 0; i < machines; ++i) all.push_back(i);
+    std::vector<MemberStatus> roll(machines);
+    std::vector<pb::Testimony> testimonies;
+    for (const int i : all) {
+      const auto is_in = [i](unsigned set) { return (set >> i & 1) != 0; };
+      if (is_in(absent)) continue;
+      roll[i] = Waiting(kWrite - !is_in(logged & ~old),
+                        !is_in(old) || (kind != kCopyOfEtcd && kind != kCopyOfAll));
+      const bool forgot = is_in(old) && node_is_old;
+      testimonies.push_back(Said(i + 1, kWrite - (forgot || !is_in(noted)), all, machines / 2 + 1));
+      testimonies.back().set_is_sure(!forgot || kind == kSnapshotOfAll);
+    }
+    return CheckAbsentAreNotNeeded(roll, testimonies).ok();
+  }
+};
+
+TEST(ColdStart, AMajorityStartsUnlessAnOldDiskMayHaveLostAWrite) {
+  for (const int machines : {3, 5}) {
+    std::vector<unsigned> majorities;
+    std::vector<unsigned> minorities;
+    for (unsigned set = 0; set < 1U << machines; ++set)
+      (std::popcount(set) > machines / 2 ? majorities : minorities).push_back(set);
+    const auto check = [&](PowerCut cut) {
+      for (const unsigned old : minorities) {
+        cut.old = old;
+        const bool is_lost = (cut.logged & ~cut.absent & ~old) == 0;
+        ASSERT_TRUE(old != 0 || cut.Starts());
+        for (int kind = 0; is_lost && kind <= static_cast<int>(OldDisk::kSnapshotOfAll); ++kind) {
+          cut.kind = static_cast<OldDisk>(kind);
+          // Every disk that is here is then just as a power cut before the write would leave it.
+          const bool left_no_trace =
+              cut.kind == OldDisk::kSnapshotOfAll && (cut.noted & ~cut.absent & ~old) == 0;
+          ASSERT_EQ(cut.Starts(), left_no_trace)
+              << cut.logged << " " << cut.noted << " " << cut.absent << " " << old << " " << kind;
+        }
+      }
+    };
+    for (const unsigned logged : majorities) {
+      for (const unsigned noted : majorities) {
+        for (const unsigned absent : minorities) check({machines, logged, noted, absent, 0, {}});
+        for (const unsigned absent : majorities)
+          ASSERT_FALSE((PowerCut{machines, logged, noted, absent, 0, {}}.Starts()));
+      }
+    }
+  }
+}
+
+TEST(ColdStart, AMachineIsInDoubtIfAnyOfItsNodesIsOrIsOfAnotherLife) {
+  const std::vector roll = {Waiting(kWrite), Waiting(kWrite), MemberStatus()};
+  const auto said = [](int node) { return Said(node, kWrite, {1, 1, 2, 2, 3, 3}); };
+  EXPECT_TRUE(CheckAbsentAreNotNeeded(roll, {said(1), said(2), said(3), said(4)}).ok());
+  EXPECT_FALSE(CheckAbsentAreNotNeeded(roll, {said(1), said(2), said(3), said(5)}).ok());
+  pb::Testimony other = said(4);
+  other.set_life(1);
+  other.clear_witnesses();
+  EXPECT_FALSE(CheckAbsentAreNotNeeded(roll, {said(1), said(2), said(3), other}).ok());
+  EXPECT_FALSE(CheckAbsentAreNotNeeded(roll, {}).ok());
+}
+
+TEST(ColdStart, TheNodeThatHasReadFurthestSaysWhoMustBeHeard) {
+  const std::vector roll = {Waiting(kWrite), Waiting(kWrite), MemberStatus()};
+  const std::vector few = {1, 2, 3};
+  const std::vector many = {1, 2, 3, 4};
+  EXPECT_FALSE(CheckAbsentAreNotNeeded(roll, {Said(1, 5, few), Said(2, 6, many)}).ok());
+  EXPECT_TRUE(CheckAbsentAreNotNeeded(roll, {Said(1, 7, few), Said(2, 6, many)}).ok());
+}
+
+TEST(ColdStart, OnlyALogThatWillLeadSpeaksForItsTail) {
+  const std::vector said = {Said(1, kWrite, {1, 2, 3}), Said(2, kWrite, {1, 2, 3})};
+  MemberStatus later_term = Waiting(kWrite - 1);
+  later_term.log_end.term = 2;
+  EXPECT_FALSE(CheckAbsentAreNotNeeded({later_term, Waiting(kWrite), {}}, said).ok());
+  EXPECT_FALSE(CheckAbsentAreNotNeeded({later_term, {State::kRunning}, {}}, said).ok());
+  const MemberStatus running{.state = State::kRunning, .reach = kWrite};
+  EXPECT_TRUE(CheckAbsentAreNotNeeded({later_term, running, {}}, said).ok());
+}
+
+}  // namespace
+}  // namespace upwell

@@ -1,0 +1,143 @@
+#include "etcd/succession.h"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <random>
+
+#include "host/services/peer_port.h"
+#include "host/services/roster_finder.h"
+
+namespace upwell {
+namespace {
+
+class Succession : public testing::Test {
+ protected:
+  using enum MemberStatus::State;
+
+  static EtcdView ViewOf(const EtcdRoster& roster, const std::string& racks = "") {
+    EtcdView view{roster};
+    for (const std::string& address : roster.members) {
+      pb::MemberReport& report = view.reports.emplace_back();
+      report.set_address(address);
+      report.set_generation(roster.generation);
+      if (!racks.empty()) report.set_rack(racks.substr(view.reports.size() - 1, 1));
+    }
+    return view;
+  }
+
+  const std::vector<std::string> three_ = {"a:1", "b:3", "c:5"};
+  const std::vector<std::string> five_ = {"a:1", "b:1", "c:1", "d:1", "e:1"};
+  const EtcdRoster changed_{7, {"a:1", "b:3", "x:5"}};
+};
+
+TEST_F(Succession, AMachineHasThePlaceThatNamesItsHost) {
+  EXPECT_EQ(PlaceOf({three_, "x"}, changed_), 2);
+  EXPECT_EQ(PlaceOf({three_, "c", 2}, changed_), std::nullopt);
+  EXPECT_EQ(PlaceOf({three_, "c", 2}, {8, {"c:1", "b:3", "x:5"}}), 0);
+  EXPECT_EQ(AddressIn({three_, "fd00::4"}, 1), "[fd00::4]:3");
+  const std::vector<std::string> together = {"a:1", "a:3", "a:5"};
+  EXPECT_EQ(PlaceOf({together, "a", 1}, {0, together}), 1);
+  EXPECT_EQ(PlaceOf({together, "a", 1}, {7, {"a:1", "x:3", "a:5"}}), std::nullopt);
+}
+
+TEST_F(Succession, AMemberIsDeadOnceTheLogHasLongGoneOnWithoutIt) {
+  Absences absences(30s);
+  const auto dead_at = [&](Duration time, const std::string& head, MemberStatus::State third) {
+    const EtcdView view{.roster = {0, three_}, .head = head};
+    return absences.Note(view, {{kRunning}, {kRunning}, {third}}, MonotonicTime() + time).size();
+  };
+  EXPECT_EQ(dead_at(0s, "1", kAbsent), 0);
+  EXPECT_EQ(dead_at(99s, "1", kAbsent), 0);
+  EXPECT_EQ(dead_at(100s, "2", kWaiting), 1);  // It fails at each start.
+  EXPECT_EQ(dead_at(101s, "3", kRunning), 0);
+  EXPECT_EQ(dead_at(102s, "4", kAbsent), 0);
+  EXPECT_EQ(dead_at(131s, "5", kAbsent), 0);
+  EXPECT_EQ(dead_at(132s, "5", kAbsent), 1);
+}
+
+TEST_F(Succession, NoPlaceIsTakenUnlessAMajorityThatRunsMissesItsMember) {
+  int taken = 0;
+  for (unsigned all = 0; all < 1U << 15; ++all) {
+    const unsigned runs = all & 31;
+    const unsigned misses_first = all >> 5 & 31;
+    const unsigned votes = all >> 10;
+    EtcdView view = ViewOf({7, five_});
+    std::vector<MemberStatus> roll;
+    EtcdEnsemble::Seating seating;
+    for (int i = 0; i < 5; ++i) {
+      roll.push_back({(runs >> i & 1) != 0 ? kRunning : kAbsent});
+      if ((misses_first >> i & 1) != 0) view.reports[i].add_missing(five_[0]);
+      seating.votes.push_back((votes >> i & 1) != 0);
+    }
+    for (const int place : WantedPlaces({five_, "x"}, view)) {
+      ASSERT_EQ(place, 0);
+      if (!MayTake(place, view, roll, seating)) continue;
+      ++taken;
+      ASSERT_EQ(runs & 1, 0) << all;
+      ASSERT_GE(std::popcount(runs & misses_first), 3) << all;
+      ASSERT_TRUE(votes == 31 || (votes & 1) == 0) << all;
+    }
+  }
+  EXPECT_GT(taken, 0);
+}
+
+TEST_F(Succession, ReportsUnderAnotherRosterAndAnOperatorsOwnChangeTakeNoPlace) {
+  EtcdView view = ViewOf({0, three_});
+  for (const int reporter : {0, 1}) view.reports[reporter].add_missing("c:5");
+  const std::vector<MemberStatus> roll = {{kRunning}, {kRunning}, {kAbsent}};
+  EXPECT_TRUE(MayTake(2, view, roll, {{true, true, true}}));
+  EXPECT_FALSE(MayTake(2, view, roll, {{true, true, false}, /*has_stranger=*/true}));
+  view.roster.generation = 7;
+  EXPECT_TRUE(WantedPlaces({three_, "x"}, view).empty());
+}
+
+TEST_F(Succession, ARackThatReturnsGetsAMemberBack) {
+  const auto wanted = [&](const std::string& rack, const EtcdView& view) {
+    return WantedPlaces({three_, "y", {}, rack}, view);
+  };
+  const EtcdView crowded = ViewOf(changed_, "121");
+  EXPECT_EQ(wanted("3", crowded), std::vector{2});
+  EXPECT_TRUE(wanted("2", crowded).empty());
+  EXPECT_TRUE(wanted("", crowded).empty());
+  EXPECT_TRUE(wanted("4", ViewOf(changed_, "123")).empty());
+  EXPECT_TRUE(wanted("3", ViewOf(changed_)).empty());
+  EXPECT_TRUE(wanted("3", ViewOf(changed_, "112")).empty());  // The operator chose those two.
+  const EtcdEnsemble::Seating all{{true, true, true}};
+  EXPECT_TRUE(MayTake(2, crowded, {{kRunning}, {kRunning}, {kRunning}}, all));
+  EXPECT_FALSE(MayTake(2, crowded, {{kRunning}, {kAbsent}, {kRunning}}, all));
+}
+
+TEST_F(Succession, AnOlderRosterIsBelievedOnlyFromAMajorityThatTakesWrites) {
+  const EtcdView first{{0, three_}};
+  const EtcdView later{changed_};
+  EXPECT_EQ(ChooseView(first.roster, {first, later, first}, {})->roster, changed_);
+  EXPECT_FALSE(ChooseView(changed_, {first, first, first}, {first}));
+  EXPECT_EQ(ChooseView(changed_, {first, first, later}, {first, first})->roster, first.roster);
+  EXPECT_FALSE(ChooseView(changed_, {}, {}));
+}
+
+TEST_F(Succession, ADamagedRosterIsNoneAndADamagedWordDoesNoHarm) {
+  const std::string text = FormatRoster(changed_);
+  EXPECT_EQ(ParseRoster(text, 3), changed_);
+  EXPECT_FALSE(ParseRoster(text, 5));
+  pb::MemberWord word;
+  word.set_roster(text);
+  EXPECT_EQ(ParseWord(FormatWord(word))->roster(), text);
+  std::mt19937 random(1);
+  const auto damage = [&](std::string bytes) {
+    const std::size_t at = random() % bytes.size();
+    const std::size_t cut = random() % 3;
+    const std::size_t added = random() % 3;
+    return bytes.replace(at, cut, added, static_cast<char>(random()));
+  };
+  for (int round = 0; round < 20'000; ++round) {
+    const std::string damaged = damage(text);
+    ASSERT_EQ(ParseRoster(damaged, 3).has_value(), damaged == text) << damaged;
+    const pb::MemberWord heard = ParseWord(damage(FormatWord(word))).value_or(word);
+    ASSERT_EQ(ParseRoster(heard.roster(), 3).value_or(changed_), changed_);
+  }
+}
+
+}  // namespace
+}  // namespace upwell
