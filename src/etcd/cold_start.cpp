@@ -54,9 +54,8 @@ Status CheckEnoughAreSure(const pb::Witnesses& list,
 Status CheckAbsentAreNotNeeded(const std::vector<MemberStatus>& roll,
                                const std::vector<pb::Testimony>& testimonies) {
   const auto is_sure = [](const MemberStatus& member) {
-    return member.state == State::kRunning ||
-           (member.state == State::kWaiting && member.is_original &&
-            member.log_end != RaftPosition());
+    return member.is_original &&
+           (member.state == State::kRunning || member.log_end != RaftPosition());
   };
   if (std::cmp_less(std::ranges::count_if(roll, is_sure), MajorityOf(roll.size())))
     return {Code::kUnavailable, "no majority of the members is here with its original data"};

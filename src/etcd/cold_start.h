@@ -15,7 +15,8 @@ struct MemberStatus {
   RaftPosition log_end = {};               // Of one that waits. Zero if it has no whole log.
   std::uint64_t last_committed_batch = 0;  // As in `MemberLog`.
   std::uint64_t reach = 0;                 // The same. Zero for one that runs and has not told it.
-  bool is_original = false;                // Whether its directory is known to be no copy.
+  // Whether its directory is known to be no copy. For one that runs, that it is of this very etcd.
+  bool is_original = false;
 };
 
 enum class NextStep : std::uint8_t { kWait, kStart, kRejoin, kStandBack, kGiveUp, kNewRoster };

@@ -100,7 +100,7 @@ Task<Result<NextStep>> AwaitTurn(OwnPlace& place, int own, MemberStatus status,
     place.Hear(word->roster());
     if (pb::Testimony said; said.ParseFromString(word->testimony()) && said.node() != 0)
       testimonies[said.node()] = said;
-    reaches[word->address()] = word->reach();
+    if (word->roster() == own_word.roster()) reaches[word->address()] = word->reach();
     co_return HttpResponse{200, FormatWord(own_word)};
   }));
   std::vector<int> absent;
@@ -115,8 +115,12 @@ Task<Result<NextStep>> AwaitTurn(OwnPlace& place, int own, MemberStatus status,
     }
     hearing.lasted = Now() - since;
     for (const auto& [node, testimony] : testimonies) hearing.testimonies.push_back(testimony);
-    for (const int member : MembersIn(hearing.roll, State::kRunning))
-      hearing.roll[member].reach = reaches[roster.members[member]];
+    for (const int member : MembersIn(hearing.roll, State::kRunning)) {
+      // One of an earlier release says nothing. Nor does one of a new etcd that lacks this member.
+      const auto told = reaches.find(roster.members[member]);
+      hearing.roll[member].is_original = told != reaches.end() || roster.generation == 0;
+      if (told != reaches.end()) hearing.roll[member].reach = told->second;
+    }
     if (const NextStep step = decide(hearing); step != NextStep::kWait) co_return step;
   }
 }

@@ -40,6 +40,7 @@ Task<> TellReach(const OwnPlace& place, int own, const std::vector<MemberStatus>
   if (!log.ok()) co_return;
   const EtcdRoster& roster = place.roster();
   pb::MemberWord word;
+  word.set_roster(FormatRoster(roster));
   word.set_address(roster.members[own]);
   word.set_reach(log->reach);
   for (const int member : waiting)

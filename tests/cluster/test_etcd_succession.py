@@ -21,9 +21,10 @@ def await_log(site, name, text):
 
 
 def await_marks(site, machines):
-    """A member is marked as no copy a moment after its first write."""
+    """A moment after it starts, a member is marked as no copy, and a node lists the others."""
     marks = [site.root / f"etcd-{machine}/member/original" for machine in machines]
-    wait_until(lambda: all(mark.exists() and mark.read_text() for mark in marks))
+    marks += [node / "witnesses" for node in site.root.glob("node-?")]
+    wait_until(lambda: all(mark.exists() and mark.read_bytes() for mark in marks))
 
 
 def boot(site, *machines):

@@ -154,8 +154,10 @@ TEST(ColdStart, OnlyALogThatWillLeadSpeaksForItsTail) {
   MemberStatus later_term = Waiting(kWrite - 1);
   later_term.log_end.term = 2;
   EXPECT_FALSE(CheckAbsentAreNotNeeded({later_term, Waiting(kWrite), {}}, said).ok());
-  EXPECT_FALSE(CheckAbsentAreNotNeeded({later_term, {State::kRunning}, {}}, said).ok());
-  const MemberStatus running{.state = State::kRunning, .reach = kWrite};
+  EXPECT_FALSE(CheckAbsentAreNotNeeded({Waiting(kWrite), {State::kRunning}, {}}, said).ok());
+  MemberStatus running{.state = State::kRunning, .is_original = true};
+  EXPECT_FALSE(CheckAbsentAreNotNeeded({later_term, running, {}}, said).ok());
+  running.reach = kWrite;
   EXPECT_TRUE(CheckAbsentAreNotNeeded({later_term, running, {}}, said).ok());
 }
 
