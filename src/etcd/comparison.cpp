@@ -1,5 +1,7 @@
 #include "etcd/comparison.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/status.h"
@@ -79,11 +81,22 @@ Result<bool> IsOutvoted(const EtcdEnsemble& ensemble, int member, const std::vec
   return false;
 }
 
-std::optional<int> FindOutvoted(EtcdEnsemble& ensemble, const std::vector<int>& members) {
+std::optional<int> FindOutvoted(EtcdEnsemble& ensemble, std::vector<int> members) {
+  const auto is_silent = [&](int member) {
+    if (ensemble.Control({member}, {"endpoint", "status", kTimeToGlance}).ok()) return false;
+    spdlog::warn("the etcd member at {} does not answer, so its keys are not compared",
+                 ensemble.ClientAddress(member));
+    return true;
+  };
   std::optional<int> found;
   const auto look = [&]() -> Status {
-    const auto all = ensemble.Control(members, {"endpoint", "hashkv", "-w=json", kTimeToGlance});
-    if (!all.ok()) return {};
+    auto all = ensemble.Control(members, {"endpoint", "hashkv", "-w=json", kTimeToGlance});
+    if (!all.ok()) {
+      std::erase_if(members, is_silent);
+      if (members.size() <= MajorityOf(ensemble.size())) return {};
+      all = ensemble.Control(members, {"endpoint", "hashkv", "-w=json", kTimeToHash});
+    }
+    UPWELL_TRY(all);
     const std::vector<std::uint64_t> hashes = JsonNumbers(*all, "hash");
     if (std::ranges::adjacent_find(hashes, std::not_equal_to()) == hashes.end()) return {};
     Status unheard;
@@ -99,7 +112,8 @@ std::optional<int> FindOutvoted(EtcdEnsemble& ensemble, const std::vector<int>& 
     }
     return unheard;
   };
-  std::ignore = ensemble.Retry([] { return Status(); }, look);
+  if (const Status looked = ensemble.Retry([] { return Status(); }, look); !looked.ok())
+    spdlog::warn("the keys of etcd's members could not be compared: {}", looked.message());
   return found;
 }
 

@@ -14,8 +14,8 @@ namespace upwell {
 // one member blames neither. Fails with kUnavailable if it takes one that does not answer.
 Result<bool> IsOutvoted(const EtcdEnsemble& ensemble, int member, const std::vector<int>& others);
 
-// Gives nothing if there is none, or if a member does not answer.
-std::optional<int> FindOutvoted(EtcdEnsemble& ensemble, const std::vector<int>& members);
+// Gives nothing if there is none. Warns of any member that it could not compare.
+std::optional<int> FindOutvoted(EtcdEnsemble& ensemble, std::vector<int> members);
 
 // Whether the member passes over the entries of Raft's log, as it does if its database says that it
 // has applied them. It then votes, but answers no write. False if that cannot be told now.

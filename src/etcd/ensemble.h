@@ -14,6 +14,8 @@ namespace upwell {
 // Shows whether a member takes writes. No node reads it.
 inline constexpr const char* kProbeKey = "upwell-probe";
 
+constexpr std::size_t MajorityOf(std::size_t members) { return members / 2 + 1; }
+
 // For a member that runs only briefly, and that no node is to find.
 Result<std::string> UnusedLoopbackAddress();
 

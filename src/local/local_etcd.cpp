@@ -21,8 +21,6 @@ namespace fs = std::filesystem;
 // The folder of a new etcd's members, before and after it is known to be whole.
 constexpr std::string_view kSeeding = "seeding-etcd";
 constexpr std::string_view kSeeded = "seeded-etcd";
-constexpr std::size_t kQuorum = 2;
-const std::vector<int> kEveryone = {0, 1, 2};
 
 std::vector<EtcdEnsemble::Member> MembersOf(const LocalPlan& plan) {
   std::vector<EtcdEnsemble::Member> members;
@@ -39,7 +37,10 @@ LocalEtcd::LocalEtcd(const std::filesystem::path& dir, const LocalPlan& plan, bo
       data_root_(dir),
       tied_(tied),
       ensemble_(MembersOf(plan), dir / "credentials/etcd") {
-  for (const int member : kEveryone) daemons_.emplace_back(dir, EtcdEnsemble::NameOf(member));
+  for (int member = 0; member < ensemble_.size(); ++member) {
+    everyone_.push_back(member);
+    daemons_.emplace_back(dir, EtcdEnsemble::NameOf(member));
+  }
 }
 
 std::filesystem::path LocalEtcd::DataDir(int member) const {
@@ -61,12 +62,12 @@ Status LocalEtcd::AllRunning(const std::vector<int>& members) const {
 Status LocalEtcd::Found() {
   UPWELL_TRY(Stop());
   UPWELL_TRY(FinishRefounding());
-  for (const int member : kEveryone) {
+  for (const int member : everyone_) {
     std::filesystem::remove_all(DataDir(member));
     UPWELL_TRY(Start(member, /*founding=*/true));
   }
-  for (const int member : kEveryone) {
-    UPWELL_TRY(ensemble_.AwaitWrite({member}, [&] { return AllRunning(kEveryone); }));
+  for (const int member : everyone_) {
+    UPWELL_TRY(ensemble_.AwaitWrite({member}, [&] { return AllRunning(everyone_); }));
   }
   return {};
 }
@@ -76,7 +77,8 @@ bool LocalEtcd::HasQuorumOfDisks() const {
     const auto end = EndOfEtcdLog(DataDir(member));
     return !end.ok() || *end != RaftPosition();
   };
-  return std::cmp_greater_equal(std::ranges::count_if(kEveryone, has_data), kQuorum);
+  return std::cmp_greater_equal(std::ranges::count_if(everyone_, has_data),
+                                MajorityOf(everyone_.size()));
 }
 
 Status LocalEtcd::Refound(const std::function<Status()>& seed) {
@@ -121,15 +123,15 @@ Status LocalEtcd::AwaitOrStop(int member, const std::vector<int>& running) {
   });
 }
 
-// Whatever was committed is in the longest log, unless two disks are old. A quorum of just two that
-// includes that log can elect no leader without it. Once they have committed a write they both
-// hold everything, and the third member can rejoin.
+// Whatever was committed is in the longest log, unless most disks are old. A bare quorum that
+// includes that log can elect no leader without it. Once they have committed a write they all
+// hold everything, and the other members can rejoin.
 Status LocalEtcd::TryToRevive() {
   std::vector<int> members;
   std::vector<std::pair<RaftPosition, int>> stopped;
   std::map<int, MemberLog> logs;
   std::vector<MemberStatus> roll;
-  for (const int member : kEveryone) {
+  for (const int member : everyone_) {
     if (IsBeingReplaced(DataDir(member))) {
       UPWELL_TRY(Kill({daemons_[member]}));
     } else if (daemons_[member].pid()) {
@@ -144,40 +146,44 @@ Status LocalEtcd::TryToRevive() {
     if (log.end != RaftPosition() && !IsSuperseded(log, roll))
       stopped.emplace_back(log.end, member);
   }
-  for (const int member : kEveryone) {
+  for (const int member : everyone_) {
     if (members.empty()) ForgetAhead(DataDir(member));
     if (IsAhead(DataDir(member))) return {Code::kAlreadyExists, ExplainAhead(DataDir(member))};
   }
-  if (members.size() + stopped.size() < kQuorum) {
-    return Error(Code::kDataLoss,
-                 "two of the three etcd members in {} have lost their data or cannot start. "
-                 "If the data is gone for good, `upwell recover` goes on from the third with "
-                 "--from-etcd, or else from the archive",
-                 dir_.string());
+  if (members.size() + stopped.size() < MajorityOf(everyone_.size())) {
+    return Error(
+        Code::kDataLoss,
+        "most of the etcd members in {} have lost their data or cannot start. "
+        "If the data is gone for good, `upwell recover` goes on from one that is left with "
+        "--from-etcd, or else from the archive",
+        dir_.string());
   }
   std::ranges::sort(stopped, std::greater());
   const bool all_alike =
-      stopped.size() == kEtcdMembers && stopped.front().first == stopped.back().first;
+      stopped.size() == everyone_.size() && stopped.front().first == stopped.back().first;
   for (const auto& [end, member] : stopped) {
-    if (members.size() >= kQuorum && !all_alike) break;
+    if (members.size() >= MajorityOf(everyone_.size()) && !all_alike) break;
     UPWELL_TRY(Start(member, /*founding=*/false));
     members.push_back(member);
   }
   for (const int member : members) {
     if (daemons_[member].started()) UPWELL_TRY(AwaitOrStop(member, members));
   }
-  for (const int member : kEveryone) {
+  std::vector<int> in_turn = everyone_;  // etcd takes one learner at a time.
+  std::ranges::partition(in_turn, [&](int one) { return IsBeingReplaced(DataDir(one)); });
+  for (const int member : in_turn) {
     if (std::ranges::count(members, member) > 0) continue;
     UPWELL_TRY(Rejoin(ensemble_, member, members, DataDir(member), dir_, Settings().etcd_prefix,
                       [&] { return AllRunning(members); }));
     UPWELL_TRY(Start(member, /*founding=*/false));
+    members.push_back(member);
   }
-  const auto watch = [&] { return AllRunning(kEveryone); };
-  for (const int member : kEveryone) {
+  const auto watch = [&] { return AllRunning(everyone_); };
+  for (const int member : everyone_) {
     if (daemons_[member].started()) UPWELL_TRY(ensemble_.AwaitWrite({member}, watch));
   }
-  UPWELL_TRY(ensemble_.AwaitWrite(kEveryone, watch));
-  if (const std::optional<int> outvoted = FindOutvoted(ensemble_, kEveryone)) {
+  UPWELL_TRY(ensemble_.AwaitWrite(everyone_, watch));
+  if (const std::optional<int> outvoted = FindOutvoted(ensemble_, everyone_)) {
     UPWELL_TRY(Kill({daemons_[*outvoted]}));
     return Error(Code::kUnavailable, "{} has other keys than the rest of etcd",
                  DataDir(*outvoted).string());
@@ -190,7 +196,7 @@ Status LocalEtcd::TryToRevive() {
 Status LocalEtcd::Revive() {
   UPWELL_TRY(FinishRefounding());
   Status ended;
-  for (int tries = 0; tries < kEtcdMembers; ++tries) {
+  for (int tries = 0; tries < ensemble_.size(); ++tries) {
     Status status = TryToRevive();
     if (status.code() == Code::kDataLoss && !ended.ok()) {
       UPWELL_TRY(CheckMachineIsFit(ended));

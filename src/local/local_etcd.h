@@ -1,4 +1,4 @@
-// Runs the three etcd members of a local cluster.
+// Runs the etcd members of a local cluster.
 #pragma once
 
 #include <filesystem>
@@ -19,7 +19,7 @@ class LocalEtcd {
   Status Found();
   // Brings back the members that are not running. One whose disk may be old catches up first.
   Status Revive();
-  // Whether two members still have data, so that `Revive` may work.
+  // Whether most members still have data, so that `Revive` may work.
   bool HasQuorumOfDisks() const;
   bool IsRunning(int member) const { return daemons_[member].pid().has_value(); }
   // Starts a new etcd in other directories and calls `seed`. Only if that works are the members'
@@ -41,6 +41,7 @@ class LocalEtcd {
   std::filesystem::path data_root_;
   bool tied_;
   EtcdEnsemble ensemble_;
+  std::vector<int> everyone_;
   std::vector<Daemon> daemons_;
 };
 

@@ -296,11 +296,12 @@ def test_a_hash_that_fails_blames_no_sound_member(cluster, tmp_path):
     assert replaced_since(before, cluster) == []
 
 
-def test_a_write_that_fails_hides_no_damaged_member(cluster, tmp_path):
+@pytest.mark.parametrize("call", ["del", "hashkv"])
+def test_a_call_that_fails_hides_no_damaged_member(cluster, tmp_path, call):
     mark(cluster.connect())
     before = etcd_identities(cluster)
     flip_running_batch(cluster, "etcd-2")
-    up_while_busy(cluster, tmp_path, '*" del "*')
+    up_while_busy(cluster, tmp_path, f'*" {call} "*')
     assert replaced_since(before, cluster) == ["etcd-2"]
 
 
