@@ -80,7 +80,8 @@ def pytest(
     runner = f"""{before}
         scratch=$(mktemp -d -t pytest-XXXXXX)
         {venv}/bin/pytest -q -n {2 if IS_SMALL else max(2, workers * CORES // 32)} \\
-          --dist=worksteal --junit-xml=$report --basetemp=$scratch {flags}
+          --dist=worksteal --junit-xml=$report --basetemp=$scratch \\
+          -o tmp_path_retention_policy=failed {flags}
         rm -rf $scratch"""
     return Step(name, without_skips(name, runner), ("tools", *needs), "clusters")
 
