@@ -12,11 +12,15 @@ from urllib.parse import quote, unquote
 from upwell.errors import Dropped
 
 GDAL_SUFFIX = ".json"  # By this, GDAL knows a Kerchunk file.
+MAP_PROTOCOLS = (
+    "edr",
+    "tiles",
+)  # Each of their replies is whole, so no change ends their addresses.
 _PATTERN = re.compile(
     r"(?:(?P<current>/current)|/at/(?P<at>[0-9]{1,19})(?:-(?P<life>[0-9a-f]{1,16}))?)?"
     r"(?:(?P<published>/published)|(?P<window>/window)(?:/(?P<first>[0-9]{1,18}))?)?"
     r"(?:/snapshots/(?P<snapshot>.+?))??(?:/(?P<view>cube|best))?"
-    r"/(?P<protocol>zarr|dap|gdal|index)/(?P<path>.*)"
+    r"/(?P<protocol>zarr|dap|gdal|index|edr|tiles)/(?P<path>.*)"
 )
 
 

@@ -5,12 +5,15 @@ import importlib.util
 import ipaddress
 import multiprocessing
 import multiprocessing.connection
+import re
 import signal
 import socket
 import ssl
 import sys
+from typing import Any
 
 from upwell import _native
+from upwell._catalog import exists
 from upwell._cluster import connect
 from upwell._files.command import count
 from upwell.errors import Error
@@ -21,11 +24,12 @@ MAX_DEFAULT_WORKERS = 4
 _HELP = """\
 Serves datasets read-only, as Zarr at /zarr/NAME, as OPeNDAP at /dap/NAME, and for GDAL at
 /gdal/NAME.json. Each caller sends its own token, as a Bearer header or as the password of Basic
-authentication.
+authentication. Point series are at /edr/NAME, and map tiles at /tiles/NAME.
 
 Example:
   upwell serve --listen 127.0.0.1:8390
   ncdump -h "http://me:$(cat credentials/token)@127.0.0.1:8390/dap/ocean"
+  upwell serve --public forecast --cors https://maps.example
 """
 
 
@@ -36,13 +40,31 @@ def address(text: str) -> tuple[str, int]:
     return host.strip("[]") or "127.0.0.1", int(port)
 
 
+def group(text: str) -> str:
+    name = text.strip("/")
+    if any(not part or part.startswith(".") for part in name.split("/")) or not name.isprintable():
+        raise argparse.ArgumentTypeError(f"{text!r} names no group that can be served")
+    return name
+
+
+def origin(text: str) -> str:
+    """As a browser sends it."""
+    plain = text.lower().removesuffix("/")
+    if not re.fullmatch(r"\*|https?://([-\w.]+|\[[0-9a-f:]+\])(:[0-9]+)?", plain, re.ASCII):
+        raise argparse.ArgumentTypeError(f"{text!r} is not like https://maps.example, or *")
+    return plain.removesuffix(":443" if plain.startswith("https") else ":80")
+
+
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="upwell serve", description=_HELP, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
     add("--cluster", metavar="HOST:PORT", help="default: UPWELL_CLUSTER")
-    add("--credentials", metavar="DIR", help="to check the cluster; callers never get its rights")
+    add("--credentials", metavar="DIR", help="to check the cluster, and to read --public groups")
+    many: dict[str, Any] = {"action": "append", "default": []}
+    add("--public", type=group, metavar="GROUP", help="serve it without a token", **many)
+    add("--cors", type=origin, metavar="ORIGIN", help="let that site's pages read replies", **many)
     add(
         "--listen",
         type=address,
@@ -94,12 +116,16 @@ def _serve(options: argparse.Namespace) -> int:
     host, port = options.listen
     listener = _listen(host, port, has_tls=tls is not None)
     # Read-ahead would keep cells for every caller, whose requests are spread over the workers.
-    endpoint = connect(
+    session = connect(
         options.cluster, timeout=options.timeout, credentials=options.credentials, read_ahead=0
-    )._session.endpoint
+    )._session
+    for name in options.public:
+        if not exists(session, name):
+            print(f"upwell serve: there is no {name!r} yet to make public", file=sys.stderr)
+    settings = server.Settings(session.endpoint, tuple(options.public), tuple(options.cors))
     fork = multiprocessing.get_context("fork")
     workers = [
-        fork.Process(target=server.run, args=(endpoint, listener, tls), daemon=True)
+        fork.Process(target=server.run, args=(settings, listener, tls), daemon=True)
         for _ in range(options.workers)
     ]
     for worker in workers:

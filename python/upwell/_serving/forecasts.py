@@ -12,17 +12,19 @@ from collections import deque
 from dataclasses import replace
 
 from upwell._catalog import join
-from upwell._serving.addresses import Address
+from upwell._serving.addresses import MAP_PROTOCOLS, Address
+from upwell._serving.public import PublicSession
 from upwell._session import Session
 from upwell._views.posing import posing
 from upwell.errors import Dropped, Error, InvalidArgument, NotFound, PermissionDenied
 
 KEPT_S = 3600
+SHARED_S = 60
 LOOK_PERIOD_S = 10
 MAX_KEPT = 64  # For one caller, by one worker. Past that, its oldest ends.
 MAX_OPEN_VIEWS = 16
 
-_kept: dict[Session, deque[tuple[float, Session]]] = {}
+_kept: dict[tuple[Session, str], deque[tuple[float, Session]]] = {}
 _lock = threading.Lock()
 
 
@@ -51,13 +53,17 @@ def _start_releasing() -> None:
 
 
 def _take_snapshot(live: Session, group: str) -> str:
-    frozen = live.frozen(0, group, None)
+    """The public shares its snapshots, or one of its callers could end the others' addresses."""
+    top = live.top_of(group) if isinstance(live, PublicSession) else ""
     with _lock:
-        _kept.setdefault(live, deque()).append((time.monotonic() + KEPT_S, frozen))
+        own = _kept.setdefault((live, top), deque())
+        if not (top and own and own[-1][0] - KEPT_S + SHARED_S > time.monotonic()):
+            own.append((time.monotonic() + KEPT_S, live.frozen(0, top or group, None)))
+        snapshot = own[-1][1].snapshot
     _start_releasing()
     _release_old()
-    assert frozen.snapshot
-    return frozen.snapshot.info.name
+    assert snapshot
+    return snapshot.info.name
 
 
 def _group_in(session: Session, address: Address) -> str:
@@ -74,7 +80,7 @@ def _group_in(session: Session, address: Address) -> str:
                 continue  # It may lie above the snapshot.
             found = name
         except PermissionDenied as error:
-            denial = error
+            denial = denial or error
     if not found:
         raise denial or NotFound(f"there is no group {path!r}")
     return found
@@ -94,6 +100,8 @@ def _opener(frozen: Session, group: str, kind: str) -> tuple[threading.Lock, lis
 def _posed(live: Session, address: Address) -> Session:
     frozen = _snapshot(live, str(address.snapshot))
     group, kind = _group_in(frozen, address), str(address.view)
+    if address.protocol in MAP_PROTOCOLS and not address.asks_current:
+        return frozen  # They open the view themselves.
     lock, known = _opener(frozen, group, kind)
     with lock:
         known[:] = known or [posing(frozen, group, kind)]

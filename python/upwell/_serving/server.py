@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import functools
+import importlib
 import logging
 import multiprocessing
 import re
@@ -10,14 +10,24 @@ import socket
 import ssl
 import struct
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote
 
 from aiohttp import BasicAuth, web
 
 from upwell import errors
-from upwell._serving import callers, dap, forecasts, kerchunk, versions, zarr_store
-from upwell._serving.addresses import Address, Outdated
+from upwell._serving import (
+    browsers,
+    callers,
+    dap,
+    forecasts,
+    kerchunk,
+    public,
+    versions,
+    zarr_store,
+)
+from upwell._serving.addresses import MAP_PROTOCOLS, Address, Outdated
 from upwell._serving.dap_types import is_netcdf
 from upwell._serving.views import PLAIN_TEXT, Query, Reply
 from upwell._session import Endpoint, Session
@@ -41,12 +51,20 @@ _STATUSES: list[tuple[Any, int]] = [
     (errors.PermissionDenied, 403),
     (errors.NotFound, 404),
     (errors.Dropped, 410),
+    (public.TooManyRequests, 429),
     ((ValueError, IndexError), 400),
     ((errors.Unavailable, errors.OutcomeUnknown, errors.TimedOut), 503),
 ]
 _HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
 _COOKIE = "upwell-shape"
 _log = logging.getLogger("upwell serve")
+
+
+@dataclass(frozen=True)
+class Settings:
+    endpoint: Endpoint
+    public: tuple[str, ...] = ()  # The groups that need no token.
+    origins: tuple[str, ...] = ()  # Of the web pages that may read replies.
 
 
 def _token(request: web.BaseRequest) -> str:
@@ -63,16 +81,35 @@ def _token(request: web.BaseRequest) -> str:
     return str(basic.password or basic.login).strip()
 
 
-def _answer(endpoint: Endpoint, token: str, target: Address, *details: str) -> Reply:
+def _of_maps(query: Query) -> Reply:
+    """Their libraries take seconds to load, which a server that draws no maps is spared."""
+    reply: Reply = importlib.import_module(f"upwell._serving.maps.{query.address.protocol}").answer(
+        query
+    )
+    return reply
+
+
+def _answer(settings: Settings, token: str | None, target: Address, *details: str) -> Reply:
+    """The public has no token."""
+
     def use(session: Session) -> Reply:
-        answer = versions.current if target.asks_current else _PROTOCOLS[target.protocol]
+        answer = (
+            versions.current if target.asks_current else _PROTOCOLS.get(target.protocol, _of_maps)
+        )
         return answer(Query(session, target, *details))
 
     if target.path.startswith("."):  # The cluster does not note when such names are used again.
         raise errors.NotFound("names that begin with a dot are not served")
-    live = callers.session_for(endpoint, token)
+    if token is not None:
+        live = callers.session_for(settings.endpoint, token)
+    elif target.path:
+        live = public.session_for(settings.endpoint, settings.public)
+    else:
+        lines = [f"{Address('index', group)}\n" for group in settings.public]
+        return Reply(PLAIN_TEXT, ["".join(lines).encode()])
+    is_live = target.protocol in MAP_PROTOCOLS and not (target.snapshot or target.asks_current)
     try:
-        if target.view:
+        if target.view and not is_live:
             posed, target = forecasts.showing(live, target)
             return use(posed)
         if target.snapshot is None:
@@ -80,26 +117,43 @@ def _answer(endpoint: Endpoint, token: str, target: Address, *details: str) -> R
         return callers.in_snapshot(live, target.snapshot, use)
     except errors.Unavailable:  # After a restore, only a new connection works.
         callers.forget_all()
+        public.session_for.cache_clear()
         raise
 
 
-def _heeds_statuses(request: web.BaseRequest) -> bool:
+def _for_public(
+    settings: Settings, request: web.BaseRequest, target: Address, *details: str
+) -> tuple[Reply | None, dict[str, str]]:
+    reply = _answer(settings, None, target, *details)
+    if reply.rest is not None:
+        reply.rest.close()
+        raise errors.LimitExceeded(
+            f"without a token, one reply may have {dap.BLOCK_BYTES >> 20} MiB; ask for less"
+        )
+    return (reply, {}) if target.protocol == "dap" else browsers.for_caches(request, target, reply)
+
+
+def _heeds_statuses(request: web.BaseRequest, status: int) -> bool:
     """GDAL shows fill for a chunk with any status but 200. Programs that embed it give it other
     names, or none, so the clients that are known to differ are listed. It always sends Accept.
 
     It asks for no range, to which one byte could be a valid answer. Until it has sent its token,
     it needs the true status."""
-    if "Range" in request.headers or "Authorization" not in request.headers:
+    if status == 401 and "Authorization" not in request.headers:
+        return True
+    if "Range" in request.headers or "Sec-Fetch-Mode" in request.headers:  # As browsers send.
         return True
     agent = request.headers.get("User-Agent", "")
     return "Accept" not in request.headers or bool(_HEEDFUL_CLIENTS.match(agent))
 
 
-def _failure(request: web.BaseRequest, target: Address, error: Exception) -> web.Response:
+def _failure(
+    request: web.BaseRequest, target: Address, error: Exception, headers: dict[str, str]
+) -> web.Response:
     status = next((status for kinds, status in _STATUSES if isinstance(error, kinds)), 500)
     if status >= 500:
         _log.error("%r: %s", target.path, error, exc_info=not isinstance(error, errors.Error))
-    headers = _HEADERS | {"Content-Type": PLAIN_TEXT}
+    headers = headers | {"Content-Type": PLAIN_TEXT}
     if status == 401:
         headers["WWW-Authenticate"] = 'Basic realm="upwell"'
     body = f"{error}\n".encode(errors="backslashreplace")
@@ -107,7 +161,7 @@ def _failure(request: web.BaseRequest, target: Address, error: Exception) -> web
         body = dap.error_body(status, str(error))
     elif zarr_store.is_chunk(target.path):
         status = 410 if status == 404 else status
-        if target.protocol == "zarr" and not _heeds_statuses(request):
+        if target.protocol == "zarr" and not _heeds_statuses(request, status):
             headers["Upwell-Error"] = f"{status} {quote(body[:1000], ' ,:/')}"
             status, body = 200, zarr_store.NOT_A_CHUNK
     # Of a failure, most Python clients show only this line.
@@ -116,11 +170,20 @@ def _failure(request: web.BaseRequest, target: Address, error: Exception) -> web
 
 
 class _Server:
-    def __init__(self, endpoint: Endpoint) -> None:
-        self._answer = functools.partial(_answer, endpoint)
-        self._turns = asyncio.Semaphore(MAX_REPLIES)
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self._turns, self._public_turns = asyncio.Semaphore(MAX_REPLIES), public.Turns()
+
+    def _is_public(self, request: web.BaseRequest, target: Address) -> bool:
+        if not (groups := self._settings.public) or "Authorization" in request.headers:
+            return False
+        return target == Address("index", "") or public.covers(groups, target)
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
+        settings = self._settings
+        headers = _HEADERS | browsers.cors_headers(request, settings.origins)
+        if request.method == "OPTIONS" and settings.origins:
+            return web.Response(status=204, headers=headers)
         if request.method not in ("GET", "HEAD"):
             raise web.HTTPMethodNotAllowed(
                 request.method, ["GET", "HEAD"], text="It is read-only.\n"
@@ -128,16 +191,30 @@ class _Server:
         raw_path, _, constraint = request.raw_path.partition("?")
         if (target := Address.parse(raw_path)) is None:
             raise web.HTTPNotFound(
-                text="Datasets are at /zarr/NAME and /dap/NAME, and / lists them.\n"
+                text="Datasets are at /zarr/NAME and /dap/NAME, and / lists them.\n",
+                headers=headers,
             )
-        async with self._turns:
+        agent = request.headers.get("User-Agent", "")
+        details = constraint, agent, request.cookies.get(_COOKIE, "")
+        async with contextlib.AsyncExitStack() as turns:
             try:
-                token, agent = _token(request), request.headers.get("User-Agent", "")
-                details = constraint, agent, request.cookies.get(_COOKIE, "")
-                reply = await asyncio.to_thread(self._answer, token, target, *details)
+                if is_public := self._is_public(request, target):
+                    await turns.enter_async_context(self._public_turns.of(request.remote))
+                await turns.enter_async_context(self._turns)
+                if is_public:
+                    reply, more = await asyncio.to_thread(
+                        _for_public, settings, request, target, *details
+                    )
+                    headers |= more
+                else:
+                    reply = await asyncio.to_thread(
+                        _answer, settings, _token(request), target, *details
+                    )
             except Exception as error:
-                return _failure(request, target, error)
-            return await _send(request, target, reply)
+                return _failure(request, target, error, headers)
+            if reply is None:
+                return web.Response(status=304, headers=headers)
+            return await _send(request, target, reply, headers)
 
 
 def _asked_range(
@@ -153,15 +230,17 @@ def _asked_range(
         return whole
     if not (span := range(len(whole))[wanted]):
         raise web.HTTPRequestRangeNotSatisfiable(
-            headers=_HEADERS | {"Content-Range": f"bytes */{len(whole)}"}
+            headers={**response.headers, **_HEADERS, "Content-Range": f"bytes */{len(whole)}"}
         )
     response.set_status(206)
     response.headers["Content-Range"] = f"bytes {span[0]}-{span[-1]}/{len(whole)}"
     return whole[wanted]
 
 
-async def _send(request: web.BaseRequest, target: Address, reply: Reply) -> web.StreamResponse:
-    response = web.StreamResponse(headers=_HEADERS | {"Content-Type": reply.content_type})
+async def _send(
+    request: web.BaseRequest, target: Address, reply: Reply, headers: dict[str, str]
+) -> web.StreamResponse:
+    response = web.StreamResponse(headers=headers | {"Content-Type": reply.content_type})
     if target.protocol == "dap":  # By these, netCDF-Java and libdap know a DAP2 server.
         kind = target.path.rpartition(".")[2].replace("dods", "data")
         response.headers.update({"Content-Description": f"dods_{kind}", "XDODS-Server": "dods/3.2"})
@@ -229,10 +308,10 @@ async def _serve(server: _Server, listener: socket.socket, tls: ssl.SSLContext |
     await orphaned.wait()
 
 
-def run(endpoint: Endpoint, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
+def run(settings: Settings, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
     """Serves until it is killed, or the process that started it ends."""
     logging.basicConfig(format="%(asctime)s %(name)s: %(message)s")
     # Its reports of malformed requests would repeat their headers, and so a token.
     logging.getLogger("aiohttp.server").disabled = True
     with contextlib.suppress(KeyboardInterrupt):
-        asyncio.run(_serve(_Server(endpoint), listener, tls))
+        asyncio.run(_serve(_Server(settings), listener, tls))

@@ -176,6 +176,14 @@ def _decode(
     return dataset
 
 
+def dataset_of(
+    session: Session, group: Contents, steps: dict[str, Any], **options: Any
+) -> xr.Dataset:
+    """`steps` selects by dimension, and `options` are xarray's for decoding."""
+    indexes = _read_indexes(session, [group])
+    return _decode(session, group, steps, indexes, RestartGuards(indexes), **options)
+
+
 class _NoSuchDataset(NotFound, FileNotFoundError):
     """Programs that were written for xarray's other backends catch the second."""
 
@@ -253,9 +261,7 @@ class UpwellBackend(BackendEntrypoint):
             dataset.set_close(accessor.Opened([view.source]))
             return dataset
         session, root, steps = _fetch(filename_or_obj, options)
-        indexes = _read_indexes(session, [root])
-        guards = RestartGuards(indexes)
-        dataset = _decode(session, root, steps.get("", {}), indexes, guards, **options)
+        dataset = dataset_of(session, root, steps.get("", {}), **options)
         _check_is_no_forecast(root, dataset)
         return dataset
 

@@ -1,0 +1,1 @@
+"""Point series and map tiles, for web pages. See docs/public.md."""
