@@ -35,3 +35,9 @@ of a running model. So the server takes a snapshot for `/current`, and keeps it 
 - A static field gets the dimensions of its parts. Showing it once needs a comparison of all its copies, and members may perturb it.
 - A curvilinear grid of 1442 × 1021 doubles in each of 930 parts is 22 GB. So a large coordinate is compared where a variable is read, and not at the opening.
 - Hour 25 of one cycle and hour 1 of the next differ when each is a `float32` of days. A float that is as near to a whole second as its type can come is taken for that second.
+- The calendars `standard` and `proleptic_gregorian` may be mixed, since they count the same days. At first a cycle's name was read in the second for both, which gave a cycle of the year 850 a first lead of four days.
+
+## Tests
+
+`test_views_at_random.py` compares views with xarray's own `concat` of the parts. `JointReads.AreNeverTornOrStale` makes 3,200 reads in the simulator beside a writer, and kills a node. Without the alignment of versions,
+57 of them were torn. With the notaries' answer ignored, 434 were stale.

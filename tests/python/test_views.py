@@ -84,6 +84,13 @@ def test_a_cycle_is_an_ensemble(forecast):
         best(forecast[day(1)])
 
 
+def test_the_forecast_itself_may_declare_the_members(forecast):
+    wanted = cube(forecast).load()
+    forecast.set_cycles("%Y-%m-%d")
+    forecast.set_members("*/m*")
+    assert_identical(cube(forecast), wanted)
+
+
 def test_members_may_share_the_coordinates_above_them(store, name):
     ensemble = store.create_group(name)
     ensemble.create_array("time", 3, "M8[s]", dims="time")[...] = steps(3).time.values
@@ -175,6 +182,16 @@ def test_inexact_days_and_their_bounds_line_up(store, name):
     ds = best(forecast)
     assert_array_equal(ds.time, pd.date_range("2027-01-01T01", periods=3))
     assert_array_equal(ds.spans, np.c_[ds.time - HOUR, ds.time])
+
+
+@pytest.mark.filterwarnings("ignore:Unable to decode time axis")
+@pytest.mark.parametrize("calendar", ["standard", "proleptic_gregorian", "julian"])
+def test_a_name_from_before_the_reform_is_a_date_of_its_own_calendar(store, name, calendar):
+    times = xr.date_range("0850-01-01", periods=2, calendar=calendar, use_cftime=True)
+    upwell.to_upwell(steps(v=[1, 2]).assign_coords(time=times), store.url(f"{name}/0850"))
+    store[name].set_cycles("%Y")
+    assert_array_equal(cube(store[name]).lead / HOUR, [0, 24])
+    assert_array_equal(best(store[name]).time, times)
 
 
 def test_integers_and_text_change_their_type_only_for_gaps(store, name):

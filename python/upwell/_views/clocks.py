@@ -96,8 +96,7 @@ def _counting(units: str, calendar: str) -> Clock | None:
         return None
     if not has_time_units(attrs):
         return Clock(0, one, None)
-    name = cftime.datetime(1970, 1, 1, calendar=calendar).calendar
-    return Clock(zero, one - zero, USUAL_CALENDAR if name == "standard" else name)
+    return Clock(zero, one - zero, cftime.datetime(1970, 1, 1, calendar=calendar).calendar)
 
 
 def date_of_cycle(order: Sequence[int], calendar: str, tick_ns: int) -> int:

@@ -81,7 +81,8 @@ class Coding:
     @property
     def meaning(self) -> str:
         if self.holds_times and self.clock:
-            calendar = self.clock.calendar
+            # These two count the same days, though they name those before 1582 otherwise.
+            calendar = (self.clock.calendar or "").replace(clocks.USUAL_CALENDAR, "standard")
             return f"dates of the calendar {calendar!r}" if calendar else "durations"
         if (kind := np.dtype(self.dtype).kind) in "SU":
             encoding = self.attrs.get("_Encoding")

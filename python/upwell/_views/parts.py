@@ -167,7 +167,13 @@ class Forecast:
                 f"{root.name!r} has declared {lack}, so it has no such view; say which groups they "
                 "are with set_cycles or set_members, or get the right to read all of it"
             )
-        declared = _native.members_of_each(listing, [group.name for group in held.values()])
+        asked = [group.name for group in (root, *held.values())]
+        (of_root, _), *declared = _native.members_of_each(listing, asked)
+        by_cycle = {last: own for last, (own, _) in zip(held, declared, strict=True)}
+        for whole in of_root if top else ():  # As by set_members("*/m*").
+            last, _, rest = whole[len(root.name) + 1 :].partition("/")
+            if rest and last in by_cycle:
+                by_cycle[last].append(whole)
         paths = [
             {whole[len(group.name) + 1 :]: whole for whole in own}
             for group, (own, _) in zip(held.values(), declared, strict=True)

@@ -211,12 +211,12 @@ def _check_is_no_forecast(root: Contents, dataset: xr.Dataset) -> None:
     declared = _native.declarations_in(root.attributes)
     parts = "cycles" if declared.cycles else "members" if declares_members(root) else None
     inner = [name for name in root.groups if not name.startswith(".")]
-    if not inner or root.arrays.keys() - dataset.coords.keys():
+    if not (parts or inner) or root.arrays.keys() - dataset.coords.keys():
         return
     views = "view='cube' or view='best'" if declared.cycles else "view='cube'"
     advice = (
-        f"{root.name!r} has no variables of its own, only {parts or 'groups'} such as "
-        f"{inner[-1]!r}; open one of them, or all with xarray.open_datatree, or join them with "
+        f"{root.name!r} has no variables of its own, only {parts or 'inner groups'}; open one of "
+        "them, or all with xarray.open_datatree, or join them with "
         + (views if parts else "view='cube' after set_cycles or set_members")
     )
     if parts and not root.arrays:
