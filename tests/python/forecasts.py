@@ -58,4 +58,7 @@ def by_hand(forecast, dates):
             newest[time] = joined.sel(time=time, drop=True)
         spans = np.array([time - date for time in joined.indexes["time"]], "m8[ns]")
         leads[date] = joined.assign_coords(time=spans).rename(time="lead")
-    return _concat(leads, "init"), _concat(dict(sorted(newest.items())), "time") if newest else None
+    cube = _concat(leads, "init")
+    if not newest:
+        return cube, None
+    return cube, _concat(dict(sorted(newest.items())), "time").reindex_like(cube)
