@@ -19,6 +19,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [A catalog that edits do not copy](catalog.md)
 - [Datasets from other tools: whole, and as labelled](datasets.md)
 - [Restarting etcd when a disk may be old](etcd-restarts.md)
+- [Replacing a dead member of etcd with no operator](etcd-succession.md)
 - [Nodes keep a bookmark of the log](log-bookmark.md)
 - [Passing a loss without giving it up](losses.md)
 - [A Slurm job that loses a machine](slurm.md)
@@ -83,6 +84,8 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [The real step on 64 machines, with grants](real-step.md)
 - [Connecting a crowd](connecting.md)
 - [Leaning on dask and xarray](dask-and-xarray.md)
+- [A forecast as one dataset, with one read across members](views.md)
+- [Serving the public: why not xpublish, and why chunks are revalidated](public.md)
 
 ## Storage
 
