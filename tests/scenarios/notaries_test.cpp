@@ -315,6 +315,31 @@ TEST_F(Notaries, AnswersToAnEarlierQuestionDoNotCount) {
   EXPECT_FALSE(IsThere());
 }
 
+TEST_F(Notaries, AWriteOutdatesOnlyTheChunksInLineWithIt) {
+  Fetch({{0, 1}, {0, 10}, {2, 4}});
+  Write({{0, 2}, {0, 10}, {4, 16}});
+  EXPECT_TRUE(IsThere());
+  Fetch({{0, 1}, {0, 10}, {2, 4}});
+  Write({{0, 1}, {9, 10}, {0, 3}});
+  EXPECT_EQ(ReadAndFinish(), "");
+}
+
+// Rows stand for an ensemble's members, and columns for its fields.
+TEST_F(Notaries, AFieldOfAllMembersIsThereOnceTheOneThatLagsHasWrittenIt) {
+  Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
+  scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
+  Write({{2, 3}, {0, 8}, {0, 16}});
+  Edit(edit::Publish{scenario.array.id, 2});  // Settles it, as a member's next step would.
+  TimeRead({{2, 3}, {0, 1}, {0, 1}});         // The reader learns of the step.
+  Fetch({{2, 3}, {0, 10}, {0, 2}});
+  for (std::int64_t x = 0; x < 16; x += 2) {
+    world.RunFor(10ms);
+    Write({{2, 3}, {8, 10}, {x, x + 2}});
+  }
+  EXPECT_TRUE(IsThere());
+  EXPECT_EQ(Finish(), "");
+}
+
 TEST_F(Notaries, HeldCellsAreAsOldAsTheirOldestPart) {
   const Box box = ChunkOf(others[0]);
   Fetch(scenario.whole_step);
