@@ -50,4 +50,9 @@ Attached arrays still rely on a source that only grows, so they cannot go back t
 
 ## Found on the way
 
+Reading had not found them all. The simulator compares an array with a plain copy through random changes and reverts, and showed two wrong answers before any release:
+
+- A node skips a chunk's base once the newest pieces add up to its cells. After a revert had narrowed the array, a piece outside the shape counted too, and cells read as fill.
+- A first write was taken to need only clearing. But a revert may have emptied its steps, and an older moment still have cells there. The same went for a step that was widened while it was written.
+
 Random records showed that a change which takes a snapshot and also writes left a former entry that no snapshot sees. Write-back would have stopped at it. No client sends such a change.

@@ -13,13 +13,16 @@ constexpr std::size_t kMaxTiles = 256;  // Each is compared with all others.
 std::span<const DirtyPiece> HidingPieces(const ChunkKey& chunk,
                                          std::span<const DirtyPiece> pieces) {
   if (pieces.empty()) return {};
-  std::int64_t bare_cells = pieces.back().array().InsideOf(chunk).cell_count();
+  const Box inside = pieces.back().array().InsideOf(chunk);
+  std::int64_t bare_cells = inside.cell_count();
   std::vector<Box> tiles;  // No two overlap.
   for (std::size_t count = 1; count <= pieces.size(); ++count) {
     const DirtyPiece& piece = pieces.last(count).front();
     if (piece.Covers(chunk)) return pieces.last(count);
     if (count > kMaxTiles) continue;
     const Box box = piece.BoxIn(chunk);
+    // One from before a revert may reach beyond the shape.
+    if (!std::ranges::equal(box, inside, std::less_equal(), &Range::stop, &Range::stop)) continue;
     if (std::ranges::any_of(tiles, std::bind_front(MayOverlap, box))) continue;
     bare_cells -= tiles.emplace_back(box).cell_count();
     if (bare_cells == 0) return pieces.last(count);
