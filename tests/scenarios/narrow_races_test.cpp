@@ -49,6 +49,7 @@ std::string CommitArrivesAfterAHandoff() {
 // The load fails, and tries again under a root that has forgotten the step.
 std::string StepIsDroppedWhileItLoads() {
   Scenario scenario(Scenario::Nodes(2));
+  scenario.KeepNoHistory();
   Testbed& testbed = scenario.testbed;
   User& reader = scenario.AddUser("reader");
   scenario.world.Run(testbed.Flush());
@@ -69,6 +70,7 @@ std::string StepIsDroppedAndArchivedInSlices() {
   options.shards = 1;
   options.limits.most_slice_bytes = 1;
   Scenario scenario(options);
+  scenario.KeepNoHistory();
   Testbed& testbed = scenario.testbed;
   User& user = scenario.AddUser("user");
   User& reader = scenario.AddUser("reader");
@@ -98,6 +100,7 @@ std::string StepIsDroppedAndArchivedInSlices() {
 // The same, but a snapshot's reader first loads the older image that is all the new root has.
 std::string StepIsDroppedAndItsPastIsRead() {
   Scenario scenario(Scenario::Nodes(2));
+  scenario.KeepNoHistory();
   World& world = scenario.world;
   Testbed& testbed = scenario.testbed;
   auto& archive = scenario.cluster.archive;
