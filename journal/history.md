@@ -55,4 +55,7 @@ Reading had not found them all. The simulator compares an array with a plain cop
 - A node skips a chunk's base once the newest pieces add up to its cells. After a revert had narrowed the array, a piece outside the shape counted too, and cells read as fill.
 - A first write was taken to need only clearing. But a revert may have emptied its steps, and an older moment still have cells there. The same went for a step that was widened while it was written.
 
+A tester then found that thinning joined moments to ones from before their arrays existed, and that one array could be reverted under coordinates that had been replaced. Saving the time of a
+burst's last change only every 250 ms made `at=` miss it.
+
 Random records showed that a change which takes a snapshot and also writes left a former entry that no snapshot sees. Write-back would have stopped at it. No client sends such a change.

@@ -3,6 +3,7 @@
 
 #include "api/handles.h"
 #include "client/cluster/metadata.h"
+#include "client/history/revert.h"
 
 namespace upwell {
 

@@ -1,1 +1,1 @@
-upwell_layer(client USES rpc forecast placement FOLDERS cluster write catalog read labels ahead)
+upwell_layer(client USES rpc forecast placement FOLDERS cluster write catalog read history labels ahead)

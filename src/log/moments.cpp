@@ -10,6 +10,7 @@
 #include "grid/spec.h"
 #include "log/catalog_draft.h"
 #include "log/catalog_rules.h"
+#include "log/references.h"
 
 namespace upwell {
 namespace {
@@ -132,6 +133,37 @@ bool IsSaidBy(const pb::Deed& deed, const pb::Deed& old) {
          (old.inside() ? IsWithin(deed.name(), old.name()) : deed.name() == old.name());
 }
 
+// Whether `earlier` has some version of all that the deed met in `later`, or else in the present.
+// What was first written between the two would otherwise be in no moment.
+bool CanStandFor(const Catalog& catalog, const SnapshotEntry& earlier, const SnapshotEntry* later,
+                 const pb::Deed& deed) {
+  const auto was_there = [&](const NamedEntry& entry) {
+    if (!earlier.Sees(entry.name)) return false;
+    if (entry.group) {
+      const FormerEntry* former = catalog.history().At(entry.name, earlier.version);
+      return former == nullptr || former->id() == GroupIdIn(*entry.group);
+    }
+    if (entry.array->original != ArrayId{}) return true;
+    const auto written = [&deed](const ArrayEntry& array) {
+      RangeSet steps;
+      steps.Add(deed.start(), std::min(deed.stop(), array.spec.shape[array.layout->order_dim]));
+      for (const auto& [start, stop] : array.steps.unwritten.runs()) steps.Remove(start, stop);
+      return steps;
+    };
+    const auto then = catalog.Find(entry.array->id(), earlier);
+    return then && then->reverted_at == entry.array->reverted_at &&
+           written(*then).runs() == written(*entry.array).runs();
+  };
+  return catalog.ForEachBelow(deed.name(), later, deed.inside() ? std::nullopt : std::optional(0),
+                              was_there);
+}
+
+bool CanStandFor(const Catalog& catalog, const SnapshotEntry& earlier, const SnapshotEntry& later) {
+  return std::ranges::all_of(later.moment->deeds(), [&](const pb::Deed& deed) {
+    return CanStandFor(catalog, earlier, &later, deed);
+  });
+}
+
 // Gives one change its moment in one subject.
 class MomentTaker {
  public:
@@ -149,7 +181,7 @@ class MomentTaker {
     if (!in_burst || !MayShare(*last)) {
       Take(key, in_burst ? std::min(last->moment->place_in_burst() + 1, kOwnMomentsPerBurst) : 0);
       Thin();
-    } else if (!SaysAll(*last->moment) || now_us_ - last->moment->last_us() > kBurstGapUs / 4) {
+    } else if (!SaysAll(*last->moment) || now_us_ > last->moment->last_us()) {
       ShareMoment(catalog_, settings_, *last, deeds_, now_us_);
     }
   }
@@ -173,18 +205,8 @@ class MomentTaker {
   bool SaysAll(const pb::Moment& moment) const { return EachDeedHasOneIn(moment, IsSaidBy); }
 
   bool MayShare(const SnapshotEntry& last) const {
-    // What was first written after that moment would otherwise be in none.
     const auto is_kept = [&](const pb::Deed& deed) {
-      if (!last.Sees(deed.name())) return false;
-      const ArrayId* id = before_.names.Get(deed.name());
-      if (id == nullptr) {
-        const FormerEntry* former = before_.history().At(deed.name(), last.version);
-        return former == nullptr || former->group != nullptr;
-      }
-      const auto then = before_.Find(*id, last);
-      return then && deed.stop() <= then->spec.shape[then->layout->order_dim] &&
-             then->steps.unwritten.CountIn(deed.start(), deed.stop()) <=
-                 before_.Find(*id)->steps.unwritten.CountIn(deed.start(), deed.stop());
+      return CanStandFor(before_, last, nullptr, deed);
     };
     // Ranks write the same steps again tile by tile, and no state between them is of use.
     const bool is_tile = std::ranges::all_of(deeds_, &pb::Deed::tile) && SaysAll(*last.moment) &&
@@ -216,10 +238,9 @@ class MomentTaker {
     const std::vector<MomentPtr> moments = MomentsOfSubject(catalog_, subject_);
     std::vector<std::size_t> places;
     for (std::size_t i = 1; i < moments.size(); ++i) {
-      const auto may_move = [&](const pb::Deed& deed) {
-        return !NeedsOwnMoment(deed) && moments[i - 1]->Sees(deed.name());
-      };
-      if (std::ranges::all_of(moments[i]->moment->deeds(), may_move)) places.push_back(i);
+      const pb::Moment& moment = *moments[i]->moment;
+      if (!moment.is_needed() && std::ranges::none_of(moment.deeds(), NeedsOwnMoment))
+        places.push_back(i);
     }
     if (std::ssize(places) <= kMaxThinnableMoments) return;
     places.resize(places.size() - kOwnMomentsPerBurst);
@@ -227,7 +248,11 @@ class MomentTaker {
       const std::int64_t gap_us = moments[i]->moment->last_us() - moments[i - 1]->time_us;
       return (now_us_ - moments[i]->time_us) / std::max<std::int64_t>(gap_us, 1);
     });
-    const pb::Moment& gone = *moments[thinned]->moment;
+    pb::Moment gone = *moments[thinned]->moment;
+    if (!CanStandFor(before_, *moments[thinned - 1], *moments[thinned])) {
+      gone.set_is_needed(true);
+      return PutMoment(catalog_, *moments[thinned], std::move(gone));
+    }
     ShareMoment(catalog_, settings_, *moments[thinned - 1], DeedsOf(gone), gone.last_us());
     EndMoment(catalog_, moments[thinned]);
     state_.last_freed = state_.version;
@@ -242,11 +267,12 @@ class MomentTaker {
   const std::int64_t now_us_ = state_.history.now_us;
 };
 
-// A setting follows a rename. A name that is used again must not lack a history unawares.
-void FollowDeed(HistorySettings& settings, const pb::Deed& deed) {
+// A setting follows a rename to a free name. A name that is used again must not lack a history
+// unawares.
+void FollowDeed(HistorySettings& settings, const Catalog& before, const pb::Deed& deed) {
   if (deed.kind() != pb::Deed::RENAMED && deed.kind() != pb::Deed::DELETED) return;
   for (const pb::HistorySetting& old : SettingsWithin(settings, deed.name())) {
-    if (old.has_keep_us() && deed.kind() == pb::Deed::RENAMED) {
+    if (old.has_keep_us() && deed.kind() == pb::Deed::RENAMED && !before.Has(deed.new_name())) {
       EditSetting(settings, deed.new_name() + old.name().substr(deed.name().size()))
           .set_keep_us(old.keep_us());
     }
@@ -350,7 +376,7 @@ void KeepMoments(LogState& state, const Catalog& before, const Deeds& deeds, std
   Catalog catalog = *state.catalog;
   for (auto& [subject, own] : by_subject)
     MomentTaker(state, before, catalog, subject, std::move(own)).Run(key);
-  for (const pb::Deed& deed : deeds) FollowDeed(settings, deed);
+  for (const pb::Deed& deed : deeds) FollowDeed(settings, before, deed);
   if (catalog.digest() == state.catalog->digest()) return;
   catalog.PreserveSince(before, state.version);
   // The other half is for the snapshots that users take.
@@ -427,10 +453,21 @@ bool HasExpired(const SnapshotEntry& moment, std::int64_t now_us) {
 bool RepeatsMomentBefore(const Catalog& catalog, const SnapshotEntry& moment) {
   const MomentPtr before = MomentBefore(catalog, moment.subject, moment.version);
   return before && std::ranges::all_of(moment.moment->deeds(), [&](const pb::Deed& deed) {
-           return deed.kind() == pb::Deed::OVERWROTE && before->Sees(deed.name()) &&
+           return deed.kind() == pb::Deed::OVERWROTE &&
+                  CanStandFor(catalog, *before, &moment, deed) &&
                   std::ranges::any_of(before->moment->deeds(),
                                       std::bind_front(IsSaidBy, std::cref(deed)));
          });
+}
+
+std::string WithoutHistorySince(const LogState& state, const SnapshotEntry& moment,
+                                const std::string& name) {
+  if (KeepUsOf(state.history.settings, name) == 0) return name;
+  for (const pb::HistorySetting& setting : SettingsWithin(state.history.settings, name)) {
+    if (KeepsNone(setting) && moment.Sees(setting.name()) && state.catalog->Has(setting.name()))
+      return setting.name();
+  }
+  return "";
 }
 
 std::vector<MomentPtr> MomentsOf(const Catalog& catalog, const std::string& name) {

@@ -35,6 +35,10 @@ bool HasExpired(const SnapshotEntry& moment, std::int64_t now_us);
 // Whether it only stands for more of the overwrites that the moment before it stands for.
 bool RepeatsMomentBefore(const Catalog& catalog, const SnapshotEntry& moment);
 
+// A name at or below `name` that keeps no history now, although the moment keeps it. Empty if none.
+std::string WithoutHistorySince(const LogState& state, const SnapshotEntry& moment,
+                                const std::string& name);
+
 // Those that keep the name and have a deed that concerns it, oldest first. "" gives all.
 std::vector<MomentPtr> MomentsOf(const Catalog& catalog, const std::string& name);
 // None of the name's moments since this time has been forgotten.

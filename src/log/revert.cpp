@@ -4,13 +4,16 @@
 #include <map>
 
 #include "base/status.h"
+#include "grid/labels.h"
 #include "log/breadth.h"
 #include "log/catalog_rules.h"
 #include "log/cover.h"
 #include "log/cycles.h"
 #include "log/encoding.h"
+#include "log/moments.h"
 #include "log/references.h"
 #include "log/runs.h"
+#include "log/step_rules.h"
 #include "log/windows.h"
 #include "log/written_regions.h"
 
@@ -33,12 +36,18 @@ class Reverter {
     });
     if (groups_.empty() && arrays_.empty() && !present_.Has(name_))
       return NoSuch("array or group", name_);
+    if (const std::string bare = WithoutHistorySince(state_, moment_, name_); !bare.empty()) {
+      return Error(Code::kInvalidArgument,
+                   "'{}' keeps no history, so this could not be undone; have it keep one first",
+                   bare);
+    }
     UPWELL_TRY(TakeOutRenamed());
     TakeOutNewer();
     if (!groups_.empty() || !arrays_.empty()) UPWELL_TRY(RestoreGroupsAbove());
     for (const auto& [name, attributes] : groups_) RestoreGroup(name, *attributes);
     for (const auto& [id, array] : arrays_) UPWELL_TRY(RestoreArray(*array));
-    if (!ParentOf(name_).empty()) UPWELL_TRY(FitIntoGroupsAbove());
+    if (!ParentOf(name_).empty() || !moment_.moment->left_out().empty())
+      UPWELL_TRY(FitInWithOthers());
     UPWELL_TRY(SpareRevertedCycles(draft_, name_));
     return std::move(reverted_);
   }
@@ -198,25 +207,79 @@ class Reverter {
     }
   }
 
-  // All below the name is as the rules of datasets once left it. What lies around it may differ.
-  Status FitIntoGroupsAbove() {
+  Status CheckLengths() const {
+    const Catalog& catalog = draft_.now();
+    const CatalogTree tree(catalog);
+    std::set<std::pair<std::string, std::string>> runs;
+    for (const ArrayId id : reverted_.arrays) {
+      const ArraySpec& spec = catalog.arrays.at(id)->spec;
+      for (const std::size_t axis : SharedDimsOf(spec)) {
+        const std::string& dim = spec.dims[axis];
+        const std::string holder = tree.RunOf(ParentOf(spec.name), dim);
+        const auto differs = [&](const std::string& group) {
+          return catalog.LengthIn(group, dim).value_or(spec.shape[axis]) != spec.shape[axis];
+        };
+        if (catalog.DisagreesWithGroup(spec) ||
+            (runs.emplace(holder, dim).second &&
+             std::ranges::any_of(tree.GroupsOfRun(holder, dim), differs))) {
+          return Misfit(spec.name,
+                        "had another shape than the arrays that share its dimensions have now",
+                        holder);
+        }
+      }
+    }
+    return {};
+  }
+
+  // Old cells must not appear under the times or the grid that their group has been given since.
+  Status CheckLabels() const {
+    const Catalog& catalog = draft_.now();
+    std::set<std::string> reverted;
+    DatasetSpec dataset;
+    for (const ArrayId id : reverted_.arrays) {
+      const std::string& name = *reverted.insert(catalog.Find(id)->spec.name).first;
+      for (std::string group = ParentOf(name); !group.empty() && !dataset.groups.contains(group);
+           group = ParentOf(group)) {
+        DatasetSpec own = DatasetIn(catalog, group);
+        dataset.groups.merge(own.groups);
+        std::ranges::move(own.arrays, std::back_inserter(dataset.arrays));
+      }
+    }
+    for (const auto& [name, labelled] : LabelledArrays(dataset)) {
+      const auto ours =
+          std::ranges::find_if(labelled, [&](auto& one) { return reverted.contains(one); });
+      if (ours == labelled.end() || IsCovered(name) ||
+          IsLabelAsItWas(*catalog.Find(catalog.names.at(name))))
+        continue;
+      return Misfit(*ours,
+                    fmt::format("may have had another '{}'", name.substr(name.rfind('/') + 1)),
+                    ParentOf(name));
+    }
+    return {};
+  }
+
+  bool IsLabelAsItWas(const ArrayEntry& label) const {
+    const auto then = present_.Find(label.id(), moment_);
+    return then && !ChangesMeaning(*then, label) &&
+           RegionsSince(state_.history, label.id(), moment_.version).changed.empty();
+  }
+
+  Status Misfit(const std::string& array, const std::string& why, const std::string& group) const {
+    return Error(Code::kInvalidArgument, "'{}' {}; {}", array, why,
+                 IsCovered(group)
+                     ? fmt::format("first delete or move away what has no history in '{}'", group)
+                     : fmt::format("revert '{}' as a whole", group));
+  }
+
+  // All that it covers is as the rules of datasets once left it. What lies around it may differ.
+  Status FitInWithOthers() {
     const Catalog& catalog = draft_.now();
     if (!catalog.groups.contains(name_)) UPWELL_TRY(SettleRuns(draft_, rights_));
-    const CatalogTree tree(catalog);
+    UPWELL_TRY(CheckLengths());
+    UPWELL_TRY(CheckLabels());
     WindowFinder windows(catalog);
     for (const ArrayId id : reverted_.arrays) {
       const auto array = catalog.Find(id);
-      const ArraySpec& spec = array->spec;
-      for (const std::size_t axis : SharedDimsOf(spec)) {
-        const std::string holder = tree.RunOf(ParentOf(spec.name), spec.dims[axis]);
-        if (catalog.LengthIn(holder, spec.dims[axis]) != spec.shape[axis] ||
-            catalog.DisagreesWithGroup(spec)) {
-          return Error(Code::kInvalidArgument,
-                       "'{}' had another shape than the arrays that share its dimensions have now; "
-                       "revert '{}' as a whole",
-                       spec.name, holder);
-        }
-      }
       // An outer window may have been lengthened since, and the old one must free nothing.
       const std::string* owner = catalog.group_names().Get(array->window_group);
       if (array->own_window || array->window_group == 0 || (owner != nullptr && IsCovered(*owner)))

@@ -168,6 +168,43 @@ def test_one_array_is_reverted_alone_unless_its_group_has_grown(store, name):
         run.revert("sst", at=moment)
 
 
+@pytest.mark.parametrize("replaces", [False, True])
+def test_one_array_does_not_come_back_under_other_times(store, name, replaces):
+    run = make_run(store, name, steps=1)
+    if replaces:
+        rerun(store, run)
+    else:
+        run.unpublish(0)
+        append(run, -1)
+    with pytest.raises(upwell.InvalidArgument, match="may have had another 'time'"):
+        store.revert(f"{name}/sst", at=store.history(name)[-1])
+
+
+def test_a_revert_neither_outgrows_nor_deletes_what_keeps_no_history(store, name):
+    run = make_run(store, name)
+    run["ice"].keep_history(None)
+    run["sst"][0] = 99
+    append(run, 4)
+    (moment,) = store.history(name)
+    with pytest.raises(upwell.InvalidArgument, match="what has no history"):
+        store.revert(name, at=moment)
+    run.rename("ice", "snow")
+    with pytest.raises(upwell.InvalidArgument, match="could not be undone"):
+        store.revert(name, at=moment)
+
+
+def test_a_dataset_of_published_steps_refuses_one_that_a_revert_has_emptied(store, name):
+    array = store.create_array(f"{name}/n", (2, 3), "int16", dims=("time", "x"))
+    for step in range(2):
+        array.attrs["step"] = array[step] = step + 1
+        array.publish(step)
+    opened = xr.open_dataset(store[name], published=True, cache=False)
+    store.revert(name, at=store.history(name)[0])
+    assert opened.n[0, 0] == 1
+    with pytest.raises(upwell.Dropped):
+        opened.n[1].load()
+
+
 def test_what_was_renamed_away_and_written_there_is_not_taken_back(store, name):
     run = make_run(store, f"{name}/latest")
     store.rename(f"{name}/latest", f"{name}/kept")

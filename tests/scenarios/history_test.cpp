@@ -6,6 +6,7 @@
 
 #include "client/catalog/admin.h"
 #include "client/cluster/metadata.h"
+#include "client/history/revert.h"
 #include "client/read/read.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"

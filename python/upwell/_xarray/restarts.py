@@ -34,6 +34,10 @@ def _withdrawn(info: _native.ArrayInfo) -> list[tuple[int, int]]:
     return [(run.start, run.stop) for run in info.withdrawn]
 
 
+def _published(info: _native.ArrayInfo) -> list[tuple[int, int]]:
+    return [(run.start, run.stop) for run in info.published]
+
+
 class _Labels:
     """One array that labels steps, as it was when the dataset was opened."""
 
@@ -87,15 +91,18 @@ class _PublishedGuard:
         self.array, self._axis = array, axis
         self._is_current = is_read and not opened.late  # A read brings only news of restarts.
         self._withdrawn, self._stale = _withdrawn(opened), stale_steps(opened)
+        self._published, self._restarts = _published(opened), opened.restarts
 
     def check(self, name: str, key: tuple[Any, ...]) -> None:
         info = self.array._native.info() if self._is_current else self.array._native.refresh()
-        if not (runs := _withdrawn(info)):
+        if not (runs := _withdrawn(info)) and info.restarts == self._restarts:
             return
         steps = _indices(key[self._axis], info.spec.shape[info.order_dim])
         withdrawn = _are_in(steps, runs) & ~_are_in(steps, self._withdrawn)
+        # A revert unpublishes steps without withdrawing them.
+        reverted = _are_in(steps, self._published) & ~_are_in(steps, _published(info))
         stale = np.isin(steps, stale_steps(info)) & ~np.isin(steps, self._stale)
-        if (withdrawn | stale).any():
+        if (withdrawn | reverted | stale).any():
             raise Dropped(
                 f"a step of {name!r} was withdrawn after this dataset was opened with "
                 "published=True; open the dataset again"

@@ -1,4 +1,5 @@
-// Lists moments, and returns to one. See the calls of the same names in upwell/upwell.h.
+// Lists moments, and says how long they are kept. See the calls of the same names in
+// upwell/upwell.h.
 #pragma once
 
 #include <chrono>
@@ -16,9 +17,6 @@ Task<Result<std::vector<MomentInfo>>> ListHistory(
     Client& client, std::string name,
     std::optional<std::chrono::system_clock::time_point> first_since = {});
 
-// Gives the commit's version. `in_doubt` is as for `Commit`.
-Task<Result<Version>> Revert(Client& client, std::string name, SnapshotInfo moment,
-                             bool* in_doubt = nullptr);
 Task<Status> KeepHistory(Client& client, std::string name, std::chrono::microseconds time,
                          bool* in_doubt = nullptr);
 // "" purges everything.

@@ -9,6 +9,7 @@
 #include "client/catalog/history.h"
 #include "client/catalog/layouts.h"
 #include "client/cluster/metadata.h"
+#include "client/history/revert.h"
 #include "client/read/read.h"
 #include "client/write/write.h"
 

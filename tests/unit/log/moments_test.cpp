@@ -62,6 +62,7 @@ TEST_F(Moments, RanksThatWriteAStepNeedNoneAndShareOneWhenTheyWriteItAgain) {
   WriteByRanks(0);
   ASSERT_EQ(All().size(), 1);
   EXPECT_EQ(All()[0]->version, whole);
+  EXPECT_EQ(All()[0]->moment->last_us(), (log_.time - 1ms) / 1us);
 }
 
 TEST_F(Moments, ALongBurstSharesThemButNeverLosesWhatWasFirstWrittenDuringIt) {
@@ -85,6 +86,13 @@ TEST_F(Moments, OldOverwritesAreThinnedButNeverTheFirstNorADelete) {
   EXPECT_EQ(All().size(), 200 + kept.size());
   for (const MomentPtr& moment : All()) kept.erase(moment->version);
   EXPECT_TRUE(kept.empty());
+}
+
+TEST_F(Moments, ThinningKeepsTheOnlyMomentThatHasAStep) {
+  for (int step = 0; step < 300; ++step, log_.time += 40s) {
+    for (int i = 0; i < 2; ++i) Write({{step, step + 1}, {0, 3000}});
+  }
+  EXPECT_EQ(All().size(), 300);
 }
 
 TEST_F(Moments, ThinningForWaitingWritersTakesOnlyLaterRepeats) {
