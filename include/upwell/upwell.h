@@ -14,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "upwell/changes.h"
 #include "upwell/group_steps.h"
 #include "upwell/info.h"
 #include "upwell/reduction.h"
@@ -241,6 +242,14 @@ class Cluster {
   Status ChecksumSource(std::uint64_t array, std::int64_t start) const;
   // The array's files, in order. Fails with kInvalidArgument at a node of an earlier release.
   Result<std::vector<AttachedFile>> ListAttached(std::uint64_t array) const;
+
+  // These two let a program keep a copy up to date, and need 0.5.0 on every node. Take the place
+  // before you read. Later, if the new place `Follows` it, read what was written since its version.
+  Result<LogPlace> Place() const;
+  // Boxes that hold every cell of the arrays that was written or cleared after that version, but
+  // for dropped steps. It reads no cells. With `snapshot`, the arrays need only exist there.
+  Result<WrittenBoxes> WrittenSince(std::uint64_t version, const std::vector<std::uint64_t>& arrays,
+                                    const Snapshot* snapshot = nullptr) const;
 
   // Of the array `array`, or if that is zero, of `group` with all below it. With a `name`, the
   // snapshot lasts until it is released.

@@ -35,5 +35,6 @@ void BindArray(nanobind::module_& module);
 void BindBatch(nanobind::module_& module);
 void BindStream(nanobind::module_& module);
 void BindCluster(nanobind::module_& module);
+void BindChanges(nanobind::module_& module);
 
 }  // namespace upwell::python

@@ -17,4 +17,5 @@ NB_MODULE(_native, module) {
   upwell::python::BindBatch(module);
   upwell::python::BindStream(module);
   upwell::python::BindCluster(module);
+  upwell::python::BindChanges(module);
 }

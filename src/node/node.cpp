@@ -19,6 +19,7 @@
 #include "node/member/old_nodes.h"
 #include "node/member/reach_check.h"
 #include "node/operator/backup_service.h"
+#include "node/operator/change_service.h"
 #include "node/operator/inspect.h"
 #include "node/operator/status_service.h"
 #include "node/operator/stored_sizes.h"
@@ -193,6 +194,8 @@ class Node {
     Route<SpareMethod>(backups_, &BackupService::Spare);
     Route<SurveyMethod>(inspector_, &Inspector::Survey);
     Route<SizesMethod>(sizes_, &StoredSizes::Measure);
+    Route<LogPlaceMethod>(changes_, &ChangeService::Place);
+    Route<WrittenMethod>(changes_, &ChangeService::Written);
     Route<WarmMethod>(inspector_, &Inspector::Warm);
     Route<HeartbeatMethod>(members_, &MemberService::Heartbeat);
     Route<PollMethod>(members_, &MemberService::Poll);
@@ -376,6 +379,7 @@ class Node {
   Collector collector_{log_, options_, tiers_.index(), roots_};
   BackupService backups_{archive_, collector_};
   StoredSizes sizes_{log_, tiers_.index(), dirty_};
+  ChangeService changes_{log_, barriers_, access_, tiers_.index(), dirty_};
   Rescuer rescuer_{log_, options_, world_.runtime, caller_, counters_, tiers_, roots_};
   Scrubber scrubber_{log_,    options_, world_.runtime, archive_, counters_, tiers_,
                      pieces_, images_,  roots_,         rescuer_, appender_};
