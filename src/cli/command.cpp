@@ -68,10 +68,12 @@ int RunCommandLine(const std::vector<Command>& commands, int argc, char** argv) 
   std::map<std::string, const CLI::App*> declared;
   for (const Command& command : commands) declared[command.name] = Declare(app, command, arguments);
   app.footer(
-      "The Python package's `upwell` also has `import`, `attach`, `export` and `serve`.\n\n"
+      "The Python package's `upwell` also has `import`, `attach`, `export`, `mirror` and "
+      "`serve`.\n\n"
       "Example:\n  export UPWELL_CLUSTER=$(upwell up --dir ~/cluster)\n  upwell status");
   const std::string_view verb = argc > 1 ? argv[1] : "";
-  if (verb == "import" || verb == "attach" || verb == "export" || verb == "serve") {
+  if (verb == "import" || verb == "attach" || verb == "export" || verb == "mirror" ||
+      verb == "serve") {
     fmt::print(stderr, "`{}` comes with the Python package's `upwell`, as in .venv/bin/upwell\n",
                verb);
     return kExitBadUsage;

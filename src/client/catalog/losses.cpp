@@ -1,43 +1,17 @@
 #include "client/catalog/losses.h"
 
-#include "client/cluster/calls.h"
+#include "client/cluster/owner_calls.h"
 #include "log/encoding.h"
 #include "wire/loss_methods.h"
 
 namespace upwell {
 namespace {
 
-constexpr std::size_t kShardsAtOnce = 16;
-
-const ClusterMap::Node* OwnerOf(const ClusterMap& map, ShardId shard) {
-  const auto members = map.WriteSet(shard);
-  const auto owner = std::ranges::find(members, pb::ROLE_SERVING, &ClusterMap::Member::role);
-  return owner == members.end() ? nullptr : map.Find(owner->node);
-}
-
-Task<Result<pb::LossesResponse>> AskOwner(Client& client, pb::LossesRequest request) {
-  Retry retry(client);
-  for (int tries = 0; !retry.expired();) {
-    const auto map = client.view().map();
-    if (const ClusterMap::Node* owner = OwnerOf(*map, ShardId{request.shard()})) {
-      auto reply =
-          co_await Unless(client.caller().Call<LossesMethod>(owner->address(), request, kNever),
-                          retry, kSilence, [&] { return IsLost(client, *owner, tries); });
-      if (reply && reply->ok()) {
-        if ((*reply)->message.done()) co_return std::move((*reply)->message);
-        retry.NoteProgress();
-        continue;
-      }
-      if (reply && !MayPass(reply->code())) co_return reply->status();
-      retry.NoteObstacle(reply ? reply->status() : Silence(*owner));
-      ++tries;
-    } else {
-      retry.NoteSilence("no node serves it");
-    }
-    co_await retry.Pause();
-    UPWELL_CO_TRY(co_await RefreshWithin(client, retry));
+Task<Result<pb::LossesResponse>> AskUntilDone(Client& client, pb::LossesRequest request) {
+  for (;;) {
+    UPWELL_CO_LET(response, co_await AskOwner<LossesMethod>(client, request));
+    if (response.done()) co_return std::move(response);
   }
-  co_return retry.GiveUp(fmt::format("examine shard {}", request.shard()));
 }
 
 bool InOrder(const Loss& a, const Loss& b) {
@@ -55,22 +29,23 @@ Task<Result<std::vector<Loss>>> FindLosses(Client& client, LossAction action) {
   if (shards == 0) co_return retry.GiveUp("reach the cluster");
   std::vector<Loss> losses;
   Status failure;
-  UPWELL_CO_TRY(co_await ForEach(shards, kShardsAtOnce, [&](std::size_t shard) -> Task<Status> {
-    pb::LossesRequest request;
-    request.set_shard(shard);
-    request.set_action(static_cast<pb::LossesRequest::Action>(action));
-    request.set_job(client.runtime().Random());
-    const auto response = co_await AskOwner(client, request);
-    if (failure.ok()) failure = response.status();
-    if (!response.ok()) co_return Status();
-    for (const pb::LossesResponse::Loss& loss : response->losses()) {
-      UPWELL_CO_LET(cells, loss.box().empty() ? Box() : DecodeBox(loss.box()));
-      const std::vector<std::uint32_t> nodes(loss.nodes().begin(), loss.nodes().end());
-      losses.push_back({static_cast<Loss::Cause>(loss.cause()), loss.array_id(), loss.array(),
-                        cells, nodes, loss.detail()});
-    }
-    co_return Status();
-  }));
+  UPWELL_CO_TRY(
+      co_await ForEach(shards, kShardsAskedAtOnce, [&](std::size_t shard) -> Task<Status> {
+        pb::LossesRequest request;
+        request.set_shard(shard);
+        request.set_action(static_cast<pb::LossesRequest::Action>(action));
+        request.set_job(client.runtime().Random());
+        const auto response = co_await AskUntilDone(client, request);
+        if (failure.ok()) failure = response.status();
+        if (!response.ok()) co_return Status();
+        for (const pb::LossesResponse::Loss& loss : response->losses()) {
+          UPWELL_CO_LET(cells, loss.box().empty() ? Box() : DecodeBox(loss.box()));
+          const std::vector<std::uint32_t> nodes(loss.nodes().begin(), loss.nodes().end());
+          losses.push_back({static_cast<Loss::Cause>(loss.cause()), loss.array_id(), loss.array(),
+                            cells, nodes, loss.detail()});
+        }
+        co_return Status();
+      }));
   UPWELL_CO_TRY(failure);
   std::ranges::sort(losses, InOrder);
   // The first shard's owner reports lost manifests, whose chunks their own owners may report too.

@@ -102,6 +102,22 @@ Task<Result<std::vector<ArchivedImage>>> ArchiveIndex::ImagesAfter(ShardRoot roo
   co_return Describe(root.shard, co_await tree.After(after));
 }
 
+Task<Status> ArchiveIndex::FindNewer(ShardRoot root, Version since, NewerSearch search) {
+  UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
+  for (const Doubt& doubt : pointer.doubts) {
+    if (doubt.through > since && doubt.buckets != 0 && doubt.first <= doubt.last)
+      search.on_doubt(doubt.first.array, doubt.last.array);
+  }
+  const IndexTree<ImageRow> tree(pages_, root.shard, pointer.images);
+  co_return co_await tree.Walk(
+      [&](const PageLink<ImageRow>& link) {
+        return link.summary.newest > since && search.wants(link.first.array, link.last.array);
+      },
+      [&](const ImageRow& row) {
+        if (row.version > since) search.on_chunk(row.key);
+      });
+}
+
 Task<Result<std::int64_t>> ArchiveIndex::ScrubNext(ShardRoot root, IndexScrub& scrub) {
   const Result<RootPointer> tops = DecodePointer(root.pointer);
   scrub.packs.done |= !tops.ok();

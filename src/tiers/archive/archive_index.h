@@ -1,6 +1,7 @@
 // Finds a shard's images in the archive, through a paged index that lives there too.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -61,6 +62,15 @@ class ArchiveIndex {
   // All images of some of the next chunks after `after`, in order: about a page of them. None at
   // the end. Start a walk from `ChunkKey{}`. It leaves the pages that readers use in the cache.
   Task<Result<std::vector<ArchivedImage>>> ImagesAfter(ShardRoot root, ChunkKey after);
+
+  // Each pair of arrays is the first and the last of a range.
+  struct NewerSearch {
+    std::function<bool(ArrayId, ArrayId)> wants;
+    std::function<void(const ChunkKey&)> on_chunk;   // Perhaps for unwanted arrays too.
+    std::function<void(ArrayId, ArrayId)> on_doubt;  // Lost pages may have had newer images.
+  };
+  // Finds the chunks that have an image newer than `since`. It reads only the pages above those.
+  Task<Status> FindNewer(ShardRoot root, Version since, NewerSearch search);
 
   // Checks both copies of the next few pages, and gives how many bytes it read. After kDataLoss,
   // `scrub` has passed the page that is lost. `ShardUpdate::Renew` mends the others.
