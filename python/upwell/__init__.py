@@ -34,6 +34,7 @@ if TYPE_CHECKING:
     from upwell._files.attaching import refresh_files as refresh_files
     from upwell._files.exporting import export_files as export_files
     from upwell._files.importing import import_files as import_files
+    from upwell._mirror.mirroring import mirror_files as mirror_files
     from upwell._xarray.writing import to_upwell as to_upwell
 
 # These bring in large libraries, so they load on first use.
@@ -41,6 +42,7 @@ _LAZY = {
     "attach_files": "upwell._files.attaching",
     "export_files": "upwell._files.exporting",
     "import_files": "upwell._files.importing",
+    "mirror_files": "upwell._mirror.mirroring",
     "refresh_files": "upwell._files.attaching",
     "to_upwell": "upwell._xarray.writing",
 }
