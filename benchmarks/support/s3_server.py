@@ -35,6 +35,13 @@ def send(method: str, url: str, body: Path | None = None) -> None:
     subprocess.run([*words.split(), *upload, address], check=True, stdout=subprocess.DEVNULL)
 
 
+def warm_up(directory: Path) -> None:
+    """Waits until the server has made its volumes, which holds up its first uploads."""
+    (body := directory / "warm-up").write_bytes(bytes(1 << 16))
+    for _ in range(3):
+        send("PUT", "s3://archive/warm-up", body)
+
+
 @contextlib.contextmanager
 def running_s3(directory: Path) -> Iterator[str]:
     """Points this process's AWS settings at it, and gives an archive's location."""

@@ -9,7 +9,7 @@ from upwell._local import NATIVE_COMMAND
 
 
 def main() -> NoReturn:
-    if sys.argv[1:2] in (["import"], ["attach"], ["export"]):
+    if sys.argv[1:2] in (["import"], ["attach"], ["export"], ["mirror"]):
         from upwell._files import command
 
         sys.exit(command.main(sys.argv[1:]))

@@ -1,8 +1,9 @@
-"""`upwell import`, `upwell attach` and `upwell export`."""
+"""`upwell import`, `upwell attach`, `upwell export` and `upwell mirror`."""
 
 import argparse
 import atexit
 import gc
+import logging
 import re
 import sys
 from typing import Any
@@ -36,6 +37,15 @@ TARGET appears only once it is whole. Run the same command again to resume a Zar
 
 Example:
   upwell export ocean january.zarr --select time=2027-01-01:2027-01-31
+  upwell export ocean s3://public/ocean.zarr
+"""
+_MIRROR_HELP = """\
+Keeps the published steps of a group in a directory or a bucket, as a Zarr v3 store or an
+Icechunk repository. Each run sends only what has changed, and may be killed at any time.
+TARGET must be empty, or this group's mirror.
+
+Example:
+  upwell mirror ocean s3://public/ocean.zarr --follow
 """
 
 
@@ -82,12 +92,14 @@ def count(text: str) -> int:
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="upwell")
     verbs = parser.add_subparsers(dest="verb", required=True)
-    shared = argparse.ArgumentParser(add_help=False)
-    add = shared.add_argument
+    common = argparse.ArgumentParser(add_help=False)
+    add = common.add_argument
     add("--cluster", metavar="HOST:PORT", help="default: UPWELL_CLUSTER")
     add("--credentials", metavar="DIR", help="if they are not in the usual places")
-    add("--replace", "--overwrite", action="store_true", help="replace what has that name")
     add("--workers", type=count, default=argparse.SUPPRESS, help="blocks or files at once")
+    shared = argparse.ArgumentParser(add_help=False, parents=[common])
+    add = shared.add_argument
+    add("--replace", "--overwrite", action="store_true", help="replace what has that name")
     add("--progress", action=argparse.BooleanOptionalAction, help="default: on a terminal")
     style: dict[str, Any] = {
         "parents": [shared],
@@ -135,6 +147,19 @@ def _parser() -> argparse.ArgumentParser:
     add("--snapshot", help="export this named snapshot")
     add("--archive", help="read a backup or a stopped cluster's archive, with no cluster")
     add("--at", metavar="MOMENT", help="with --archive: a version, or a time in UTC")
+
+    style["parents"] = [common]
+    add = verbs.add_parser("mirror", description=_MIRROR_HELP, **style).add_argument
+    add("name", metavar="GROUP")
+    add("target", metavar="TARGET")
+    for flag, text in [
+        ("--follow", "go on, and send each change as it is made"),
+        ("--icechunk", "keep an Icechunk repository, with a commit for each update"),
+        ("--unpublished", "also copy steps that are not published, and so may be half written"),
+        # Reads all cells on both sides. For a copy that was damaged. See journal/mirror.md.
+        ("--recheck", "compare every chunk with the cluster's, as after a recovery"),
+    ]:
+        add(flag, action="store_true", help=text)
     return parser
 
 
@@ -164,11 +189,15 @@ def main(words: list[str]) -> int:
             print(f"As of version {cluster.moment.version}.", file=sys.stderr)
         if refresh:
             upwell.refresh_files(cluster.open(options["name"]), trust_times=trust_times)
+        elif verb == "mirror":
+            logging.basicConfig(format="upwell mirror: %(message)s")
+            logging.getLogger("upwell.mirror").setLevel(logging.INFO)
+            run(cluster.open(options.pop("name")), **options)
         elif verb != "export":
             run(cluster=cluster, **options)
         else:
             run(cluster.open(options.pop("name"), snapshot=options.pop("snapshot")), **options)
-    except (upwell.Error, OSError, ValueError, TypeError, RuntimeError) as error:
+    except (upwell.Error, OSError, ValueError, TypeError, RuntimeError, ImportError) as error:
         print(f"upwell {verb}: {error}", file=sys.stderr)
         return 1
     except KeyboardInterrupt:

@@ -4,8 +4,9 @@ import contextlib
 import dataclasses
 import functools
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Generator, Mapping
 from pathlib import Path
+from typing import Any
 
 from upwell._array import Array
 from upwell._catalog import Contents, join
@@ -22,22 +23,20 @@ from upwell._session import Session
 from upwell.errors import DataLoss, LimitExceeded, NotFound, PermissionDenied
 
 DEFAULT_WORKERS = 8
-_WRITERS = {".zarr": zarr_target.write, ".nc": netcdf_target.write, ".nc4": netcdf_target.write}
+_Writer = Callable[[Contents, Mapping[str, Outgoing], int, Any], None]
 
 
-def _check_target(target: Path, replace: bool) -> None:
-    if not os.path.lexists(target):
-        return
+def _check_may_replace(target: object, replace: bool) -> None:
     if not replace:
         raise FileExistsError(f"{target} exists already; pick another name, or pass --replace")
-    if target.is_dir() and not has_metadata(target) and any(target.iterdir()):
-        raise FileExistsError(f"{target} is a directory, but no Zarr store; move it away first")
 
 
-def _check_is_no_source(target: Path, source: Array | Group) -> None:
-    """Of what is exported, or of any other dataset that the user can see, also in a snapshot."""
+def _check_path(target: Path, source: Array | Group, replace: bool) -> None:
     if not os.path.lexists(target):
         return
+    _check_may_replace(target, replace)
+    if target.is_dir() and not has_metadata(target) and any(target.iterdir()):
+        raise FileExistsError(f"{target} is a directory, but no Zarr store; move it away first")
 
     @functools.cache
     def lies_in_target(file: str) -> bool:
@@ -47,6 +46,13 @@ def _check_is_no_source(target: Path, source: Array | Group) -> None:
         named = (place for place in places if place.name == target.name and place.parent.is_dir())
         return any(place.parent.samefile(target.parent) for place in named)
 
+    _check_is_no_source(target, lies_in_target, source)
+
+
+def _check_is_no_source(
+    target: object, lies_in_target: Callable[[str], bool], source: Array | Group
+) -> None:
+    """Of what is exported, or of any other dataset that the user can see, also in a snapshot."""
     session = source._session
     live = dataclasses.replace(session, snapshot=None)
     attached = {info.id: (info, "") for info in session.list(source._ref).arrays if info.source}
@@ -62,6 +68,47 @@ def _check_is_no_source(target: Path, source: Array | Group) -> None:
                     f"{target} holds the cells of the attached array {info.spec.name!r}{where}; "
                     "export to another name"
                 )
+
+
+def _to_path(path: Path, source: Array | Group, replace: bool) -> _Writer:
+    if not path.parent.is_dir():
+        raise FileNotFoundError(f"there is no directory {path.parent}")
+    _check_path(path, source, replace)
+    write = zarr_target.write if path.suffix.lower() == ".zarr" else netcdf_target.write
+
+    def run(root: Contents, arrays: Mapping[str, Outgoing], workers: int, bar: Any) -> None:
+        with placing.workplace(path) as work, threads(workers) as pool:
+            _count(write(work, root, arrays, pool, 2 * workers), bar)
+            placing.sync_tree(work / "data", pool, 2 * workers)
+            _check_path(path, source, replace)
+            placing.put_in_place(work / "data", path)
+
+    return run
+
+
+def _to_bucket(url: str, source: Array | Group, replace: bool) -> _Writer:
+    from upwell._files import bucket, bucket_target
+
+    if not (target := bucket.Bucket(url)).prefix:
+        raise ValueError(f"{url} is a whole bucket; add a name, as in {target}/ocean.zarr")
+    with target.errors():
+        if bucket_target.is_taken(target):
+            _check_may_replace(target, replace)
+            _check_is_no_source(target, lambda file: f"{file}/".startswith(f"{target}/"), source)
+    is_zarr = target.url.lower().endswith(".zarr")
+    write = bucket_target.write_zarr if is_zarr else bucket_target.write_netcdf
+
+    def run(root: Contents, arrays: Mapping[str, Outgoing], workers: int, bar: Any) -> None:
+        with target.errors(), threads(workers) as pool:
+            _count(write(target, root, arrays, pool, 2 * workers), bar)
+
+    return run
+
+
+def _count(writing: Generator[int, None, None], bar: Any) -> None:
+    with contextlib.closing(writing):
+        for size in writing:
+            bar.update(size)
 
 
 def _cuts(session: Session, root: Contents, dim: str, span: slice) -> dict[str, slice]:
@@ -99,7 +146,7 @@ def export_files(
     workers: int = DEFAULT_WORKERS,
     progress: bool | None = None,
 ) -> None:
-    """Writes one version of `source` to a path that ends in .zarr or .nc, bit for bit.
+    """Writes one version of `source` to a path or s3:// address ending in .zarr or .nc, exactly.
 
     The coordinates that it has in the groups above come along, and withdrawn steps are left out.
     `select` cuts it by dimension, with indices or dates.
@@ -109,16 +156,16 @@ def export_files(
     call keeps the blocks that were written and have not changed.
     """
     path, cuts = Path(target).expanduser().absolute(), select or {}
-    if (write := _WRITERS.get(path.suffix.lower())) is None:
+    if (suffix := path.suffix.lower()) not in (".zarr", ".nc", ".nc4"):
         raise ValueError(f"cannot tell the format of {target}; end its name in .zarr or .nc")
     if any(span.step not in (None, 1) for span in cuts.values()):
         raise ValueError("an export selects slices without steps")
-    if compress is not None and write is not netcdf_target.write:
+    if compress is not None and suffix == ".zarr":
         raise ValueError("compress is for netCDF files; a Zarr store is always compressed")
-    if not path.parent.is_dir():
-        raise FileNotFoundError(f"there is no directory {path.parent}")
-    _check_target(path, replace)
-    _check_is_no_source(path, source)
+    if str(target).startswith(remote.BUCKET_SCHEME):
+        write = _to_bucket(str(target), source, replace)
+    else:
+        write = _to_path(path, source, replace)
     with gathered(source) as (session, root):
         found = {dim: _cuts(session, root, dim, span) for dim, span in cuts.items()}
         withdrawn = withdrawn_steps(root)
@@ -132,15 +179,5 @@ def export_files(
             for name, info in group.ordered_arrays().items()
         }
         total_bytes = sum(one.nbytes for one in arrays.values())
-        with (
-            placing.workplace(path) as work,
-            progress_bar(path.name, total_bytes, progress) as bar,
-            threads(workers) as pool,
-        ):
-            with contextlib.closing(write(work, root, arrays, pool, 2 * workers)) as writing:
-                for size in writing:
-                    bar.update(size)
-            placing.sync_tree(work / "data", pool, 2 * workers)
-            _check_target(path, replace)
-            _check_is_no_source(path, source)
-            placing.put_in_place(work / "data", path)
+        with progress_bar(path.name, total_bytes, progress) as bar:
+            write(root, arrays, workers, bar)

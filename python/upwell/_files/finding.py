@@ -14,6 +14,7 @@ from upwell.errors import PermissionDenied
 
 StrPath = str | os.PathLike[str]
 
+METADATA_FILES = ("zarr.json", ".zgroup", ".zarray")
 _NETCDF_SUFFIXES = {".nc", ".nc3", ".nc4", ".cdf", ".netcdf"}
 _COMPRESSED_SUFFIXES = {".gz", ".bz2", ".xz", ".zst", ".z"}
 _SIGNATURES = (*classic.SIGNATURES, b"\x89HDF")
@@ -30,7 +31,7 @@ def _has_signature(file: AnyPath) -> bool:
 
 def has_metadata(folder: AnyPath) -> bool:
     """Whether it is a Zarr array or group."""
-    return any((folder / name).is_file() for name in ("zarr.json", ".zgroup", ".zarray"))
+    return any((folder / name).is_file() for name in METADATA_FILES)
 
 
 def is_store(path: AnyPath) -> bool:

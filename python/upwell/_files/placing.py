@@ -16,7 +16,7 @@ from pathlib import Path
 from upwell._blocks import in_order
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
-_NO_LOCKS = (
+NO_LOCKS = (
     errno.ENOSYS,
     errno.ENOLCK,
     errno.EOPNOTSUPP,
@@ -87,7 +87,7 @@ def _has_locks(directory: Path) -> bool:
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:
-            if error.errno not in _NO_LOCKS:
+            if error.errno not in NO_LOCKS:
                 raise
             return False
     return True

@@ -1,0 +1,1 @@
+"""`upwell mirror`: keeps a copy of a group as plain Zarr or Icechunk. See journal/mirror.md."""

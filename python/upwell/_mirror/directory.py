@@ -1,0 +1,120 @@
+"""A directory with the calls of a `Bucket`. A file appears whole, and lasts once it has settled."""
+
+import asyncio
+import contextlib
+import errno
+import fcntl
+import hashlib
+import os
+import shutil
+import uuid
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+from zarr.abc.buffer import Buffer
+from zarr.storage import LocalStore, StorePath
+
+from upwell._files import placing
+
+
+class _Cells(LocalStore):
+    """zarr's own writes are not synced, and a kill leaves their temporary files behind."""
+
+    def __init__(self, directory: "Directory") -> None:
+        super().__init__(directory.path)
+        self._directory = directory
+
+    async def set(self, key: str, value: Buffer) -> None:
+        await asyncio.to_thread(self._directory.put, key, value.as_numpy_array().data)
+
+    async def delete(self, key: str) -> None:
+        await asyncio.to_thread(self._directory.delete, [key])
+
+
+class Directory:
+    """Files are written in its folder `scratch`, and then moved to their places."""
+
+    def __init__(self, path: Path, scratch: str) -> None:
+        self.path, self._scratch = path, path / scratch
+        self._unsettled = {path}
+        self.root = StorePath(_Cells(self))
+
+    def __str__(self) -> str:
+        return str(self.path)
+
+    @contextlib.contextmanager
+    def locked(self) -> Iterator[None]:
+        if not self.path.parent.is_dir():
+            raise FileNotFoundError(f"there is no directory {self.path.parent}")
+        self.path.mkdir(exist_ok=True)
+        descriptor = os.open(self.path, os.O_RDONLY)
+        try:
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise FileExistsError(f"another mirror is writing {self}") from None
+            except OSError as error:  # The ledger then finds a rival out, as it does in S3.
+                if error.errno not in (*placing.NO_LOCKS, errno.EBADF):
+                    raise
+            placing.sync(self.path.parent)
+            yield
+        finally:
+            os.close(descriptor)
+
+    def _leftovers(self) -> set[Path]:
+        return set(self._scratch.glob("*.partial"))
+
+    def listed(self, folder: str = "") -> Iterator[str]:
+        leftovers = self._leftovers()
+        for path in (self.path / folder).rglob("*"):
+            if (path.is_symlink() or not path.is_dir()) and path not in leftovers:
+                yield str(path.relative_to(self.path))
+
+    def get(self, key: str) -> tuple[bytes, str] | None:
+        with contextlib.suppress(FileNotFoundError):
+            return (data := (self.path / key).read_bytes()), hashlib.sha256(data).hexdigest()
+        return None
+
+    def put(self, key: str, data: Any) -> None:
+        path, partial = self.path / key, self._scratch / f"{uuid.uuid4().hex}.partial"
+        self._scratch.mkdir(exist_ok=True)  # Fails if the directory has gone.
+        try:
+            partial.write_bytes(data)
+            placing.sync(partial)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            partial.replace(path)
+        finally:
+            partial.unlink(missing_ok=True)
+        self._unsettled.add(path.parent)
+
+    def swap(self, key: str, tag: str | None, data: bytes) -> str | None:
+        if (self.get(key) or (b"", None))[1] != tag:
+            return None
+        self.put(key, data)
+        self.settle()
+        return hashlib.sha256(data).hexdigest()
+
+    def delete(self, keys: Iterable[str]) -> None:
+        for path in [self.path / key for key in keys]:
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError, IsADirectoryError):
+                path.unlink()
+            self._unsettled.add(path.parent)
+
+    def delete_all(self, key: str) -> None:
+        if (self.path / key).is_dir():
+            shutil.rmtree(self.path / key)
+        self.delete([key])
+
+    def settle(self) -> None:
+        """Also removes the folders that have become empty. No other call may be under way."""
+        for path in self._leftovers():
+            path.unlink(missing_ok=True)
+        folders = {f for own in self._unsettled for f in (own, *own.parents)} - {*self.path.parents}
+        for folder in sorted(folders, reverse=True):
+            with contextlib.suppress(OSError):
+                if folder != self.path:
+                    folder.rmdir()
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                placing.sync(folder)
+        self._unsettled.clear()

@@ -1,0 +1,130 @@
+"""Updates the branch `main` of an Icechunk repository, with one commit each time."""
+
+import asyncio
+import contextlib
+import tempfile
+from collections.abc import Iterator
+from concurrent.futures import Executor
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+from zarr.buffer import default_buffer_prototype
+from zarr.storage import StorePath
+
+from upwell._extras import from_extra
+from upwell._files import zarr_target
+from upwell._mirror.copying import copy_cells, working_document
+from upwell._mirror.directory import Directory
+from upwell._mirror.ledger import Book, Ledger, Place
+from upwell._mirror.planning import Documents, Plan
+from upwell._session import Session
+
+with from_extra("icechunk"):
+    import icechunk
+
+BRANCH = "main"
+VERSION_KEY = "upwell_version"  # In a commit's metadata. It has every change up to there.
+# A commit writes each manifest that it touches again, so one must not list all steps.
+MANIFEST_LENGTH_CHUNKS = 64
+
+
+def _storage(place: Place) -> Any:
+    if isinstance(place, Directory):
+        return icechunk.local_filesystem_storage(str(place))
+    return icechunk.s3_storage(
+        bucket=place.name,
+        prefix=place.prefix,
+        region=place.region,
+        endpoint_url=place.endpoint,
+        allow_http=True,
+        force_path_style=bool(place.endpoint),
+        from_env=True,
+    )
+
+
+def _create(place: Place) -> None:
+    """Icechunk makes a repository only in an empty place, but the ledger must be there first. So
+    this copies in an empty one, with the file last that makes it a repository."""
+    steps = {icechunk.ManifestSplitDimCondition.Axis(0): MANIFEST_LENGTH_CHUNKS}
+    splits: Any = {icechunk.ManifestSplitCondition.AnyArray(): steps}
+    manifest = icechunk.ManifestConfig(splitting=icechunk.ManifestSplittingConfig.from_dict(splits))
+    with tempfile.TemporaryDirectory(prefix="upwell-") as folder:
+        storage = icechunk.local_filesystem_storage(folder)
+        icechunk.Repository.create(storage, icechunk.RepositoryConfig(manifest=manifest))
+        keys = (str(file.relative_to(folder)) for file in Path(folder).rglob("*") if file.is_file())
+        for key in sorted(keys, key=lambda key: key.startswith(("refs/", "repo"))):
+            place.put(key, Path(folder, key).read_bytes())
+            place.settle()
+
+
+async def _edit(store: Any, removed: list[str], documents: Documents) -> None:
+    for path in removed:
+        await store.delete(zarr_target.key_of(path))
+    for path, document in sorted(documents.items()):
+        own = {key: value for key, value in document.items() if key != "consolidated_metadata"}
+        data = default_buffer_prototype().buffer.from_bytes(zarr_target.encoded(own))
+        await store.set(zarr_target.key_of(path), data)
+
+
+class IcechunkRepository:
+    kind = "Icechunk"
+
+    def __init__(self, place: Place) -> None:
+        icechunk.set_logs_filter("error")  # It warns of rival writers in any directory.
+        self._place = place
+
+    @contextlib.contextmanager
+    def _errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (icechunk.IcechunkError, icechunk.ConflictError) as error:
+            raise OSError(f"cannot use {self._place}: {error}") from error
+
+    def opened(self) -> icechunk.Repository:
+        return icechunk.Repository.open(_storage(self._place))
+
+    def _checked_tip(self, repository: Any, known: str) -> str:
+        """A run that was killed may have made one commit that the ledger lacks."""
+        tip = repository.lookup_snapshot(repository.lookup_branch(BRANCH))
+        if known not in ("", tip.id, VERSION_KEY in tip.metadata and tip.parent_id):
+            raise FileExistsError(
+                f"someone else has changed the branch {BRANCH!r} of {self._place}; reset it to "
+                f"{known}, or pass --recheck to commit over that"
+            )
+        return str(tip.id)
+
+    def check(self, ledger: Ledger) -> None:
+        if ledger.commit:
+            with self._errors():
+                self._checked_tip(self.opened(), ledger.commit)
+
+    def update(self, session: Session, plan: Plan, book: Book, pool: Executor, window: int) -> int:
+        assert plan.after.since
+        with self._errors():
+            if not icechunk.Repository.exists(_storage(self._place)):
+                book.store(plan.during.doubted(), finished=False)
+                _create(self._place)
+            repository = self.opened()
+            draft = repository.writable_session(BRANCH)
+            tip = self._checked_tip(repository, plan.old.commit)
+            book.store(replace(plan.during, commit=tip), finished=False)
+
+            def edit(removed: list[str], documents: Documents) -> None:
+                pool.submit(asyncio.run, _edit(draft.store, removed, documents)).result()
+
+            final = {path: plan.documents[path] for path in plan.changed | plan.work.keys()}
+            working = {path: working_document(plan, path) for path in plan.work}
+            removed = [
+                p
+                for p, is_array in plan.during.rubbish.items()
+                if is_array or p not in plan.showing.groups
+            ]
+            edit(sorted(removed, reverse=True), final | working)
+            count = copy_cells(session, plan, StorePath(draft.store), pool, window)
+            edit([], {path: final[path] for path in working if final[path] != working[path]})
+            version = plan.after.since.version
+            if draft.has_uncommitted_changes:
+                tip = draft.commit(f"Mirror version {version}", {VERSION_KEY: version})
+            book.store(replace(plan.after, commit=tip), finished=True)
+            return count

@@ -1,0 +1,155 @@
+"""`mirror_files`: brings a copy of a group up to date, once or for as long as it runs."""
+
+import contextlib
+import logging
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, NoReturn
+
+from upwell import _native
+from upwell._catalog import Contents
+from upwell._files.gathering import gather, gathered
+from upwell._files.remote import BUCKET_SCHEME
+from upwell._group import Group
+from upwell._interrupts import threads
+from upwell._mirror.directory import Directory
+from upwell._mirror.ledger import FOLDER, Book, Ledger, Place
+from upwell._mirror.plain_zarr import PlainZarr
+from upwell._mirror.planning import Plan, kept_arrays
+from upwell._mirror.showing import Showing
+from upwell._session import Session
+from upwell.errors import Error
+
+if TYPE_CHECKING:
+    from upwell._mirror.icechunk_repository import IcechunkRepository
+
+DEFAULT_WORKERS = 16
+LEAST_PAUSE_S = 0.25
+PAUSE_PER_LOOK = 2  # A follower that finds nothing to do rests so many times as long as it looked.
+LONGEST_RETRY_PAUSE_S = 8.0
+
+_log = logging.getLogger("upwell.mirror")
+
+
+class Mirror:
+    """It goes by the group's name, so it also follows a group that is replaced."""
+
+    def __init__(
+        self, source: Group, place: Place, icechunk: bool, unpublished: bool, workers: int
+    ) -> None:
+        self._session, self._name = source._session, source._session.name_of(source._ref)
+        self._place, self._unpublished, self._workers = place, unpublished, workers
+        self._target: PlainZarr | IcechunkRepository = PlainZarr(place)
+        if icechunk:
+            from upwell._mirror import icechunk_repository
+
+            self._target = icechunk_repository.IcechunkRepository(place)
+        cluster = _native.log_place(self._session.client).cluster
+        self._book = Book(place, cluster, self._name, self._target.kind)
+        self._ledger: Ledger | None = None  # As the last update left it, if that ended well.
+        self._quiet_at = 0  # A version at which there was nothing to do.
+
+    def _plan(self, session: Session, root: Contents, old: Ledger, now: _native.LogPlace) -> Plan:
+        """`now` must have been taken before `root` was listed."""
+        if root.lone:
+            raise ValueError(f"{self._name!r} is no group any more")
+        if old.since and not now.follows(old.since):
+            raise ValueError(
+                f"the cluster has been recovered or put back since {self._place} was updated, so "
+                "that may hold data which the cluster has lost; save what you need, and then pass "
+                "--recheck"
+            )
+        showing, written = Showing(root, self._unpublished), {}
+        if old.since:
+            ids = [entry.id for entry in kept_arrays(showing, old).values()]
+            written = _native.written_since(
+                session.client, old.since.version, ids, session.snapshot
+            )
+        return Plan(showing, old, now, written)
+
+    def update(self, recheck: bool = False) -> Plan:
+        """Makes the copy show one version, which has every change acknowledged before the call."""
+        self._ledger, place = None, self._place
+        with contextlib.nullcontext() if isinstance(place, Directory) else place.errors():
+            old = self._book.load().doubted() if recheck else self._book.load()
+            self._target.check(old)
+            now = _native.log_place(self._session.client)
+            group = Group(self._session, Contents.fetch(self._session, self._name, 0).ref)
+            with gathered(group) as (session, root), threads(self._workers) as pool:
+                if not (plan := self._plan(session, root, old, now)).is_empty():
+                    count = self._target.update(session, plan, self._book, pool, 2 * self._workers)
+                    _log.info("version %d is in %s; %d chunks changed", now.version, place, count)
+        self._ledger = plan.after
+        return plan
+
+    def is_behind(self) -> bool:
+        """It takes no snapshot, and asks nothing of the destination."""
+        now = _native.log_place(self._session.client)
+        if self._ledger is None or now.version == self._quiet_at:
+            return self._ledger is None
+        plan = self._plan(self._session, gather(self._session, self._name)[0], self._ledger, now)
+        if plan.is_empty():
+            self._ledger, self._quiet_at = plan.after, now.version
+        return not plan.is_empty()
+
+    def follow(self) -> NoReturn:
+        """Outlasts whatever may pass, such as an outage, or a group that is missing for a while."""
+        retry_pause_s = LEAST_PAUSE_S
+        while True:
+            began = time.thread_time()
+            try:
+                if self.is_behind():
+                    self.update()
+                else:
+                    time.sleep(max(LEAST_PAUSE_S, PAUSE_PER_LOOK * (time.thread_time() - began)))
+                retry_pause_s = LEAST_PAUSE_S
+            except (FileExistsError, PermissionError, ValueError):
+                raise
+            except (Error, OSError) as error:
+                _log.warning("%s; trying again", error)
+                time.sleep(retry_pause_s := min(2 * retry_pause_s, LONGEST_RETRY_PAUSE_S))
+
+
+@contextlib.contextmanager
+def opened(target: str | os.PathLike[str]) -> Iterator[Place]:
+    if str(target).startswith(BUCKET_SCHEME):
+        from upwell._files.bucket import Bucket
+
+        yield Bucket(str(target))
+    else:
+        with (directory := Directory(Path(target).expanduser().absolute(), FOLDER)).locked():
+            yield directory
+
+
+def mirror_files(
+    source: Group,
+    target: str | os.PathLike[str],
+    *,
+    follow: bool = False,
+    icechunk: bool = False,
+    unpublished: bool = False,
+    recheck: bool = False,
+    workers: int = DEFAULT_WORKERS,
+) -> None:
+    """Makes a directory or an s3:// address hold the published steps of a group, as plain Zarr or
+    as an Icechunk repository. A later call sends only what has changed.
+
+    With `follow` it never returns. `unpublished` also copies the steps that are not published.
+    `recheck` compares every chunk with the cluster's. Raises FileExistsError unless `target` is
+    empty or this group's mirror.
+    """
+    if not isinstance(source, Group):
+        raise TypeError(f"only a group can be mirrored, not {source!r}; export an array")
+    if source._session.snapshot is not None or source._session.endpoint.viewer:
+        raise ValueError("a snapshot or an archive never changes; export it")
+    with opened(target) as place:
+        mirror = Mirror(source, place, icechunk, unpublished, workers)
+        for name in mirror.update(recheck).showing.idle:
+            _log.warning(
+                "%r has published no step, so the copy has none; publish, or pass --unpublished",
+                name,
+            )
+        if follow:
+            mirror.follow()

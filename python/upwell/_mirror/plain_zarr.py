@@ -1,0 +1,57 @@
+"""Updates a plain Zarr store, in an order that shows a reader no step before all of its cells."""
+
+from collections.abc import Mapping
+from concurrent.futures import Executor
+from dataclasses import replace
+
+from upwell._files import zarr_target
+from upwell._mirror.copying import copy_cells, first_relabelled
+from upwell._mirror.ledger import Book, Ledger, Place
+from upwell._mirror.planning import Documents, Plan
+from upwell._session import Session
+
+
+class PlainZarr:
+    kind = "Zarr"
+
+    def __init__(self, place: Place) -> None:
+        self._place = place
+
+    def check(self, ledger: Ledger) -> None:
+        """Nothing but the ledger tells who has written to a plain store."""
+
+    def _show(self, documents: Documents, pool: Executor) -> None:
+        for batch in zarr_target.inner_first(documents):
+            list(pool.map(self._place.put, batch, batch.values()))
+            self._place.settle()
+
+    def _remove(self, nodes: Mapping[str, bool], pool: Executor) -> None:
+        """Spares any file that the mirror would not have made."""
+        self._place.delete(map(zarr_target.key_of, sorted(nodes)))
+        self._place.settle()
+        list(pool.map(self._place.delete_all, (f"{path}/c" for path in nodes if nodes[path])))
+        self._place.settle()
+
+    def update(self, session: Session, plan: Plan, book: Book, pool: Executor, window: int) -> int:
+        place, paths = self._place, plan.new_paths()
+        for path, is_used in zip(
+            paths, pool.map(lambda p: any(place.listed(p)), paths), strict=True
+        ):
+            if is_used:
+                raise FileExistsError(f"{place}/{path} is not this mirror's; move it away")
+        retreat = plan.retreat(first_relabelled(session, plan, place.root, pool))
+        book.store(plan.during, finished=False)
+        self._show(retreat, pool)
+        first = plan.in_the_way()
+        later = {path: kind for path, kind in plan.during.rubbish.items() if path not in first}
+        if first:
+            self._remove(first, pool)
+            book.store(replace(plan.during, rubbish=later), finished=False)
+        count = copy_cells(session, plan, place.root, pool, window)
+        place.settle()
+        self._show({path: plan.documents[path] for path in plan.changed}, pool)
+        if later:
+            book.store(replace(plan.after, rubbish=later), finished=False)
+            self._remove(later, pool)
+        book.store(plan.after, finished=True)
+        return count

@@ -1,0 +1,117 @@
+"""Works out what one update must do, from the ledger and from what the cluster says was written."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
+from typing import Any
+
+from upwell import _native
+from upwell._catalog import parent_of
+from upwell._files import zarr_target
+from upwell._mirror.ledger import Entry, Ledger, digest_of
+from upwell._mirror.regions import Region, either, outside, overlap, span
+from upwell._mirror.showing import Showing
+
+Documents = dict[str, dict[str, Any]]  # By the path of their array or group.
+
+
+def _upwards(path: str) -> Iterator[str]:
+    while path:
+        yield path
+        path = parent_of(path)
+
+
+def kept_arrays(showing: Showing, old: Ledger) -> dict[str, Entry]:
+    """Those of the copy that need not be made anew."""
+    return {
+        path: entry
+        for path, entry in old.arrays.items()
+        if (shown := showing.arrays.get(path)) and entry.is_of(shown.info.id, shown.coding)
+    }
+
+
+class Plan:
+    """`written` has the boxes of the kept arrays that were written since the ledger's place."""
+
+    def __init__(
+        self,
+        showing: Showing,
+        old: Ledger,
+        now: _native.LogPlace,
+        written: Mapping[int, Sequence[Sequence[_native.Range]]],
+    ) -> None:
+        self.showing, self.old, self.kept = showing, old, kept_arrays(showing, old)
+        self.work: dict[str, list[Region]] = {}  # The cells to look at, by array.
+        during, after = {}, {}
+        for path, shown in showing.arrays.items():
+            nothing: Region = [[] for _ in shown.shape]
+            entry = self.kept.get(path) or Entry(
+                shown.info.id, shown.coding, shown.fitting_chunks(), [], nothing, nothing
+            )
+            sure, used = overlap(entry.sure, shown.region), [*map(either, entry.used, shown.region)]
+            during[path] = replace(entry, sure=sure, used=used)
+            after[path] = replace(entry, shape=shown.shape, sure=shown.region, used=shown.region)
+            boxes = ([span(r.start, r.stop) for r in box] for box in written.get(entry.id, ()))
+            stale = [overlap(box, sure) for box in boxes] if old.since else [sure]
+            if work := [*outside(used, sure), *filter(all, stale)]:
+                self.work[path] = work
+        self.documents = self._documents(after, showing.groups)
+        digests = {path: digest_of(document) for path, document in self.documents.items()}
+        self.changed = {path for path in digests if digests[path] != old.documents.get(path)}
+        self._staying = self._staying_groups()
+        gone = old.documents.keys() - self.kept.keys() - (showing.groups.keys() - old.arrays.keys())
+        gone |= {at for path in gone for at in _upwards(path)} - self._staying.keys()
+        rubbish = old.rubbish | {p: p in old.arrays or old.rubbish.get(p, False) for p in gone}
+        self.changed |= rubbish.keys() & digests.keys()
+        self.after = Ledger(now, after, digests)
+        unsure = digests | dict.fromkeys(self.changed, "")
+        self.during = Ledger(old.since, during, unsure, rubbish, old.commit)
+
+    def is_empty(self) -> bool:
+        return bool(self.old.since) and not (self.work or self.changed or self.during.rubbish)
+
+    def _documents(self, entries: Mapping[str, Entry], groups: Mapping[str, Any]) -> Documents:
+        shown = self.showing.arrays
+        arrays = {p: shown[p].document(e.shape, e.sure, e.chunks) for p, e in entries.items()}
+        return zarr_target.tree_documents(groups, arrays)
+
+    def _staying_groups(self) -> dict[str, Any]:
+        """A group whose arrays are all new is left out until they are whole."""
+        filled = {at for path in self.showing.arrays for at in _upwards(path)}
+        held = {at for path, entry in self.kept.items() if entry.shape for at in _upwards(path)}
+        known = self.old.documents.keys() - self.old.arrays.keys() - (filled - held)
+        return {at: attrs for at, attrs in self.showing.groups.items() if at in known}
+
+    def new_paths(self) -> list[str]:
+        """The outermost ones that the copy has never used."""
+        known = self.old.nodes()
+        return [p for p in self.documents if p and p not in known and parent_of(p) in known]
+
+    def in_the_way(self) -> dict[str, bool]:
+        """The rubbish that must go before anything is written."""
+        return {
+            path: is_array
+            for path, is_array in self.during.rubbish.items()
+            if path in self.documents or not self.showing.arrays.keys().isdisjoint(_upwards(path))
+        }
+
+    def retreat(self, ends: Mapping[tuple[str, str], int]) -> Documents:
+        """Gives the documents that stop showing what is about to go, and notes that in `during`.
+        Each run of `ends` is cut short there."""
+        entries, has_lost = dict(self.during.arrays), set(self.in_the_way())
+        for path, old in self.kept.items():
+            shown, entry = self.showing.arrays[path], entries[path]
+            shape = [*map(min, entry.shape, shown.shape)]
+            for axis, run in shown.runs.items() if shape else ():
+                shape[axis] = min(shape[axis], ends.get(run, shape[axis]))
+            is_cut = not ends.keys().isdisjoint(shown.runs.values())
+            if is_cut or shape != old.shape or outside(old.used, shown.region):
+                entries[path] = replace(entry, shape=shape)
+                has_lost.add(path)
+        if not has_lost:
+            return {}
+        documents = self._documents({p: e for p, e in entries.items() if e.shape}, self._staying)
+        documents = {p: d for p, d in documents.items() if digest_of(d) != self.old.documents[p]}
+        self.changed |= documents.keys()
+        unsure = self.during.documents | dict.fromkeys(documents, "")
+        self.during = replace(self.during, arrays=entries, documents=unsure)
+        return documents

@@ -1,0 +1,141 @@
+"""Works out what the copy shows of a group: which cells, in what chunks, with what metadata."""
+
+import math
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+
+from upwell import _native
+from upwell._blocks import grown
+from upwell._catalog import Contents, join, parent_of
+from upwell._files import zarr_target
+from upwell._files.outgoing import Described
+from upwell._mirror.regions import Region, Runs, pairs, runs_of, span, without
+from upwell._runs import runs_along
+
+MISSING_KEY = "upwell_missing_steps"
+# A chunk is put again for each step that it gains, which costs little up to this size.
+SHARED_CHUNK_BYTES = 64 << 10
+
+
+@dataclass(frozen=True)
+class _Run:
+    key: tuple[str, str]  # The group that holds its dimension, and that.
+    steps: Runs
+    labels: set[int]
+
+
+@dataclass(frozen=True)
+class Shown:
+    """One array. A scalar counts as one cell along one dimension, except in its document."""
+
+    info: _native.ArrayInfo
+    shape: list[int]
+    region: Region  # Its other cells are fill.
+    form: dict[str, Any]  # Its document, but for the shape and the chunks.
+    coding: str  # Differs if the same cells would be stored otherwise.
+    runs: dict[int, tuple[str, str]]  # By axis. Arrays with the same run have one length.
+    labelled: list[int]  # The axes whose steps it labels.
+
+    def fitting_chunks(self) -> list[int]:
+        """Its own, unless a new step would then mean sending many old ones again."""
+        spec, axis = self.info.spec, self.info.order_dim
+        own, cell_bytes = spec.chunks, np.dtype(spec.dtype).itemsize
+        if axis not in self.runs or own[axis] == 1:
+            return own
+        unit, step = ([*lengths[:axis], 1, *lengths[axis + 1 :]] for lengths in (own, spec.shape))
+        chunks = grown(unit, [*map(max, unit, step)], cell_bytes, math.prod(own) * cell_bytes)
+        most = SHARED_CHUNK_BYTES // (math.prod(chunks) * cell_bytes)
+        return [*chunks[:axis], max(1, min(own[axis], most)), *chunks[axis + 1 :]]
+
+    def document(self, shape: list[int], region: Region, chunks: list[int]) -> dict[str, Any]:
+        if self.info.spec.scalar:
+            return zarr_target.shaped(self.form, (), ())
+        gaps = (without(span(0, n), runs) for n, runs in zip(shape, region, strict=True))
+        missing = {d: pairs(gap) for d, gap in zip(self.info.spec.dims, gaps, strict=True) if gap}
+        attrs = self.form["attributes"] | ({MISSING_KEY: _spelled(missing)} if missing else {})
+        return zarr_target.shaped(self.form, shape, chunks) | {"attributes": attrs}
+
+
+def _spelled(missing: dict[str, list[list[int]]]) -> str:
+    """As text, so that the dataset can still be saved as netCDF."""
+    return " ".join(
+        f"{dim}={start}:{stop}" for dim, runs in missing.items() for start, stop in runs
+    )
+
+
+def _shown(info: _native.ArrayInfo, runs: dict[str, _Run], unpublished: bool) -> Shown:
+    spec, order = info.spec, info.order_dim
+    shape, along = spec.shape, {at: runs[dim] for at, dim in enumerate(spec.dims) if dim in runs}
+    labelled = [axis for axis, run in along.items() if info.id in run.labels]
+    gaps: Region = [[] for _ in shape]
+    for axis, run in along.items():
+        shape[axis] = min(shape[axis], max(run.steps, default=0))
+        gaps[axis] = [] if axis in labelled else without(span(0, shape[axis]), run.steps)
+    if order not in along and unpublished:
+        gaps[order] = runs_of(info.withdrawn)
+    elif order not in along and (info.published or info.withdrawn):
+        gaps[order] = without(span(0, shape[order]), runs_of(info.published))
+    region = [
+        without(span(0, n), gap) if gap else span(0, n) for n, gap in zip(shape, gaps, strict=True)
+    ]
+    stale = without(runs_of(info.withdrawn), runs_of(info.rewritten)) if info.late else []
+    region[order] = without(without(region[order], runs_of(info.dropped)), stale)
+    form, coding = zarr_target.form_and_coding(Described(spec))
+    return Shown(info, shape, region, form, coding, {a: r.key for a, r in along.items()}, labelled)
+
+
+def _visible(group: Contents) -> Contents:
+    return replace(
+        group,
+        arrays={name: info for name, info in group.arrays.items() if name[0] != "."},
+        groups={name: _visible(inner) for name, inner in group.groups.items() if name[0] != "."},
+    )
+
+
+class Showing:
+    """All of it, by relative path. Steps keep their indices, so no chunk ever has to move."""
+
+    def __init__(self, root: Contents, unpublished: bool) -> None:
+        root, self._unpublished = _visible(root), unpublished
+        self.groups = zarr_target.group_attributes(root)
+        self.idle: list[str] = []  # The runs that have cells, and have published none.
+        runs = self._runs(root)
+        self.arrays = {
+            join(at, name): _shown(info, runs[at], unpublished)
+            for at, group in root.walk()
+            for name, info in group.ordered_arrays().items()
+        }
+
+    def _runs(self, root: Contents) -> dict[str, dict[str, _Run]]:
+        """By group and dimension."""
+        dims: dict[str, set[str]] = {}
+        for at, group in root.walk():
+            dims[at] = dims.get(parent_of(at), set()) | {group.steps_dim() or "time"}
+        found: dict[str, dict[str, _Run]] = {at: {} for at in dims}
+        for dim in set[str]().union(*dims.values()):
+            runs = {
+                at: r for at, r in runs_along(root, dim).items() if dim in dims[at] and r.has_steps
+            }
+            judged = {
+                run.name: self._judged(run, root)
+                for run in {r.name: r for r in runs.values()}.values()
+            }
+            for at, run in runs.items():
+                found[at][dim] = judged[run.name]
+        return found
+
+    def _judged(self, run: _native.GroupSteps, root: Contents) -> _Run:
+        holder = root
+        for name in filter(None, run.name.removeprefix(root.name).split("/")):
+            holder = holder.groups[name]
+        labels = _native.labels_of(holder.listing(), run.dim)
+        steps, whole = runs_of(run.published), span(0, run.length)
+        if self._unpublished:
+            steps = without(whole, runs_of(run.withdrawn))
+        elif not steps and any(
+            i.id not in labels and runs_of(i.unwritten) != whole for i in run.arrays
+        ):
+            self.idle.append(run.name)
+        return _Run((run.name, run.dim), steps, labels)

@@ -1,0 +1,105 @@
+"""Exports and mirrors in a real S3 server. Starting it takes seconds, so each test does much."""
+
+import contextlib
+import functools
+import itertools
+import os
+import sys
+from unittest import mock
+
+import numpy as np
+import pytest
+import xarray as xr
+from harness import ROOT
+from mirrored import new_run, of_copy, of_source, play, s3_store, store_of, survives, watched
+
+import upwell
+from upwell._mirror import plain_zarr
+
+sys.path.insert(0, str(ROOT / "benchmarks"))
+from support.s3_server import WEED, running_s3, warm_up
+
+pytestmark = pytest.mark.filterwarnings("ignore:Object at")  # The server lists empty folders too.
+
+
+@pytest.fixture(scope="module")
+def bucket(tmp_path_factory):
+    if not WEED.exists():
+        pytest.skip("needs weed")
+    folder = tmp_path_factory.mktemp("s3")
+    with mock.patch.dict(os.environ), running_s3(folder / "server"):
+        warm_up(folder)
+        yield "s3://archive"
+
+
+def keys(url):
+    return sorted(entry["path"] for entry in s3_store(url).list().collect())
+
+
+@pytest.mark.parametrize("icechunk", [False, True], ids=["zarr", "icechunk"])
+def test_a_mirror_follows_any_changes_and_kills(store, name, bucket, icechunk):
+    root = play(store, name, f"{bucket}/{name}/copy", 20 + icechunk, icechunk, rounds=15)
+    with watched(kill_at=0), pytest.raises(FileExistsError, match="neither empty nor a mirror"):
+        upwell.mirror_files(root, f"{bucket}/{name}", icechunk=icechunk)
+    root.create_array("é 50%25 #?*/a[0]", 2, "i2")[:] = 1
+    for _ in range(2):
+        upwell.mirror_files(root, target := f"{bucket}/{name}/co/", icechunk=icechunk)
+        np.testing.assert_equal(of_copy(store_of(target[:-1], icechunk)), of_source(root))
+        with contextlib.suppress(upwell.NotFound):
+            store.delete(f"{name}/é 50%25 #?*")
+    assert not any("é" in key or "%" in key for key in keys(target))
+    with mock.patch.dict(os.environ, AWS_SECRET_ACCESS_KEY="wrong"), pytest.raises(PermissionError):
+        upwell.mirror_files(root, target, icechunk=icechunk)
+
+
+def test_a_mirror_that_was_overtaken_has_its_old_cells_mended(store, name, bucket, monkeypatch):
+    run, target, copy_cells = new_run(store, name, 0), f"{bucket}/{name}", plain_zarr.copy_cells
+
+    def pause(*arguments):
+        monkeypatch.undo()
+        run["sst"][0] = 2
+        upwell.mirror_files(run, target)
+        return copy_cells(*arguments)
+
+    upwell.mirror_files(run, target)
+    run["sst"][0] = 1
+    monkeypatch.setattr(plain_zarr, "copy_cells", pause)
+    with pytest.raises(FileExistsError, match="another mirror"):
+        upwell.mirror_files(run, target)
+    upwell.mirror_files(run, target)
+    np.testing.assert_equal(of_copy(store_of(target)), of_source(run))
+
+
+def test_exports(store, name, bucket, tmp_path):
+    old, new = new_run(store, f"{name}/old", 0, 6), new_run(store, f"{name}/new", 3)
+    folder = f"{bucket}/{name}"
+    upwell.export_files(new, f"{folder}/new.zarr")
+    for kill_at in itertools.count():
+        upwell.export_files(old, target := f"{folder}/{kill_at}/a.zarr")
+        export = functools.partial(upwell.export_files, new, target, replace=True)
+        if not (is_whole := survives(kill_at, export)):
+            if "zarr.json" in keys(target):
+                seen = of_copy(store_of(target))
+                np.testing.assert_equal(seen, of_source(old if len(seen["sst"][1]) == 2 else new))
+            export()
+        np.testing.assert_equal(of_copy(store_of(target)), of_source(new))
+        assert keys(f"{folder}/{kill_at}") == [f"a.zarr/{k}" for k in keys(f"{folder}/new.zarr")]
+        if is_whole:
+            break
+    assert kill_at > 10
+
+    upwell.export_files(old, f"{folder}/other.zarr/a.nc")
+    (tmp_path / "a.nc").write_bytes(s3_store(folder).get("other.zarr/a.nc").bytes())
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / "a.nc"), xr.load_dataset(old))
+    for taken in ("new.zarr", "other.zarr/a.nc"):
+        with pytest.raises(FileExistsError, match="exists already"):
+            upwell.export_files(old, f"{folder}/{taken}")
+    with pytest.raises(FileExistsError, match="no Zarr store"):
+        upwell.export_files(old, f"{folder}/other.zarr", replace=True)
+    for address in ("s3://a.zarr", f"{folder}//a.zarr", f"{folder}/../a.zarr"):
+        with pytest.raises(ValueError, match=r"whole bucket|no address"):
+            upwell.export_files(old, address)
+    with upwell.local_cluster(nodes=1, sources=folder) as cluster:
+        attached = upwell.attach_files(f"{folder}/new.zarr", cluster, "a", finished=True)
+        with pytest.raises(FileExistsError, match="holds the cells of the attached array"):
+            upwell.export_files(attached, f"{folder}/new.zarr", replace=True)

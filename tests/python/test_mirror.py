@@ -1,0 +1,333 @@
+"""`upwell mirror` into a directory. test_buckets.py has the same in S3."""
+
+import functools
+import http.server
+import itertools
+import json
+import shutil
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import numpy as np
+import pytest
+import tensorstore
+import xarray as xr
+import zarr
+from harness import wait_until
+from mirrored import (
+    MISSING,
+    check_no_half_step,
+    new_run,
+    of_copy,
+    of_source,
+    play,
+    repository,
+    store_of,
+    survives,
+    watched,
+)
+
+import upwell
+
+pytestmark = pytest.mark.filterwarnings("ignore:Object at .upwell-mirror")
+both_kinds = pytest.mark.parametrize("icechunk", [False, True], ids=["zarr", "icechunk"])
+UPWELL = Path(sys.executable).with_name("upwell")
+
+
+@pytest.fixture
+def target(tmp_path):
+    return tmp_path / "copy"
+
+
+def files(folder):
+    found = (path for path in folder.rglob("*") if ".upwell-mirror" not in path.parts)
+    return {str(p.relative_to(folder)): p.is_file() and hash(p.read_bytes()) for p in found}
+
+
+def chunks_sent(group, target, **options):
+    with watched() as keys:
+        upwell.mirror_files(group, target, **options)
+    return sorted(key for key in keys if "/c/" in key)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@both_kinds
+def test_the_copy_follows_any_changes_and_kills(store, name, tmp_path, target, seed, icechunk):
+    root = play(store, name, target, seed + 10 * icechunk, icechunk, rounds=25)
+    if not icechunk:
+        upwell.mirror_files(root, tmp_path / "fresh")
+        assert files(target) == files(tmp_path / "fresh")
+
+
+@both_kinds
+def test_a_first_copy_may_be_killed_at_every_step(store, name, tmp_path, icechunk):
+    run = new_run(store, name, 0, 6)
+    for kill_at in itertools.count():
+        target = tmp_path / str(kill_at)
+        update = functools.partial(upwell.mirror_files, run, target, icechunk=icechunk)
+        if survives(kill_at, update):
+            break
+        if (target / "zarr.json").exists():
+            np.testing.assert_equal(of_copy(target), of_source(run))
+        update()
+        np.testing.assert_equal(of_copy(store_of(target, icechunk)), of_source(run))
+    assert kill_at > 5
+
+
+@both_kinds
+def test_an_update_may_be_killed_at_every_step(store, name, tmp_path, target, icechunk):
+    growing, restarted, *_ = (new_run(store, f"{name}/{run}", 0, 6, 12) for run in "abcd")
+    upwell.mirror_files(root := store[name], target, icechunk=icechunk)
+    before = of_source(root)
+    growing.drop(time=0)
+    restarted.unpublish(1)
+    for run, hour in [(growing, 18), (restarted, 3), (restarted, 9)]:
+        run.append({"time": hour, "sst": np.full((3, 3), hour)})
+    for gone in "cd":
+        store.delete(f"{name}/{gone}")
+    new_run(store, f"{name}/c", 1)
+    after = of_source(root)
+    for kill_at in itertools.count():
+        copy = shutil.copytree(target, tmp_path / str(kill_at))
+        update = functools.partial(upwell.mirror_files, root, copy, icechunk=icechunk)
+        if survives(kill_at, update):
+            break
+        check_no_half_step(seen := of_copy(store_of(copy, icechunk)), [before, after])
+        if icechunk:
+            np.testing.assert_equal(seen, before if "d" in seen else after)
+        update()
+        np.testing.assert_equal(of_copy(store_of(copy, icechunk)), after)
+    assert kill_at > (2 if icechunk else 30)
+
+
+@pytest.mark.parametrize("archived", [False, True])
+def test_it_reads_and_sends_only_what_changed(store, name, target, archived, monkeypatch):
+    run = new_run(store, name, *range(8))
+    upwell.mirror_files(run, target)
+    reads, read = [], upwell.Array.__getitem__
+    monkeypatch.setattr(upwell.Array, "__getitem__", lambda *a: reads.append(a) or read(*a))
+    for change, expected in [
+        (lambda: run["sst"].__setitem__((3, 2, 1), -1), ["sst/c/3/1/0"]),
+        (lambda: run["sst"].__setitem__((4, slice(2)), np.nan), ["sst/c/4/0/0"]),
+        (
+            lambda: run.append({"time": 8, "sst": np.ones((3, 3))}),
+            ["sst/c/8/0/0", "sst/c/8/1/0", "time/c/0"],
+        ),
+        (lambda: run.attrs.update(title="new"), []),
+    ]:
+        change()
+        if archived:
+            store.flush()
+        reads.clear()
+        assert chunks_sent(run, target) == expected
+        assert sum(array.ndim == 3 for array, _ in reads) == sum("sst" in key for key in expected)
+    with watched() as keys:
+        upwell.mirror_files(run, target)
+    assert keys == reads == []
+    np.testing.assert_equal(of_copy(target), of_source(run))
+
+
+def test_a_new_step_of_long_chunks_sends_no_old_one(store, name, target):
+    run = store.create_group(name)
+    run.create_array("v", (0, 200, 200), "f4", dims=("time", "y", "x"), chunks=(100, 20, 20))
+    for step in range(3):
+        run.append({"v": np.full((200, 200), step)})
+        assert chunks_sent(run, target) == [f"v/c/{step}/0/0"]
+
+
+def test_steps_wait_until_they_are_published(store, name, target, caplog):
+    run = new_run(store, name)
+    run.resize(time={"time": [0, 6, 12]})
+    run["sst"][:] = 1
+    new_run(store, f"{name}/.hidden", 0)
+
+    def copied(**options):
+        upwell.mirror_files(run, target, **options)
+        return xr.load_dataset(target, engine="zarr")["sst"]
+
+    assert len(copied()) == 0
+    assert f"{name!r} has published no step" in caplog.text
+    assert copied(unpublished=True).sum() == 27
+    run.publish(1)
+    sst = copied()
+    assert sst.attrs[MISSING] == "time=0:1"
+    np.testing.assert_equal(sst.values[:, 0, 0], [np.nan, 1])
+    assert not (target / ".hidden").exists()
+
+
+@both_kinds
+def test_a_dataset_of_many_types_equals_its_export(store, name, tmp_path, target, icechunk):
+    data = xr.Dataset(
+        {
+            "packed": (("time", "x"), [[1.5, np.nan], [2, 3]]),
+            "turned": (("x", "time"), [[1j, 2], [3, 4]]),
+            "text": ("time", np.array(["a", "bé"], object)),
+            "flag": ("x", [True, False]),
+            "height": 2.0,
+        },
+        {"time": xr.date_range("2027-01-06", periods=2), "x": [b"p", b"q"]},
+    )
+    data["packed"].encoding = {"dtype": "i2", "scale_factor": np.float32(0.5), "_FillValue": -1}
+    upwell.to_upwell(data.isel(time=[0]), store.url(name))
+    for change in (
+        lambda: None,
+        lambda: upwell.to_upwell(data.isel(time=[1]), store.url(name), append_dim="time"),
+        lambda: store[name]["packed"].attrs.update(missing_value=np.int16(4)),
+    ):
+        change()
+        upwell.mirror_files(store[name], target, icechunk=icechunk)
+        upwell.export_files(store[name], tmp_path / "export.zarr", replace=True)
+        copy = xr.load_dataset(store_of(target, icechunk), engine="zarr", consolidated=not icechunk)
+        xr.testing.assert_identical(copy, xr.load_dataset(tmp_path / "export.zarr"))
+
+
+def test_an_inner_group_brings_its_coordinates(store, name, target):
+    run = new_run(store, name)
+    run.create_array("nest/ice", (0, 2), "f4", dims=("time", "k"))
+    for hour in (0, 6):
+        run.append({"time": hour, "sst": np.ones((3, 3)), "nest/ice": [hour, 1]})
+        upwell.mirror_files(run["nest"], target)
+    copy = xr.load_dataset(target, engine="zarr", decode_times=False)
+    assert copy["time"].values.tolist() == copy["ice"].values[:, 0].tolist() == [0, 6]
+
+
+def test_it_opens_from_a_host_that_cannot_list(store, name, target):
+    new_run(store, f"{name}/a/b", 0, 6)
+    store.create_group(f"{name}/empty")
+    upwell.mirror_files(store[name], target)
+
+    class Host(http.server.SimpleHTTPRequestHandler):
+        def list_directory(self, _):
+            self.send_error(403)
+
+    handler = functools.partial(Host, directory=target)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as host:
+        threading.Thread(target=host.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{host.server_port}"
+        try:
+            tree = xr.open_datatree(url, engine="zarr", consolidated=True).load()
+            inner = xr.load_dataset(f"{url}/a/b", engine="zarr", consolidated=True)
+            sst = tensorstore.open({"driver": "zarr3", "kvstore": f"{url}/a/b/sst/"}).result()
+            np.testing.assert_equal(sst.read().result(), store[f"{name}/a/b/sst"][:])
+        finally:
+            host.shutdown()
+    for copy in (tree["a/b"].to_dataset(), inner):
+        xr.testing.assert_identical(copy, xr.load_dataset(store[f"{name}/a/b"]))
+    codecs = json.loads((target / "a/b/sst/zarr.json").read_text())["codecs"]
+    assert codecs[-1]["configuration"]["shuffle"] == "shuffle"
+
+
+@both_kinds
+def test_it_leaves_other_places_alone(store, name, tmp_path, icechunk):
+    own, other = (new_run(store, f"{name}/{run}", 0) for run in "ab")
+    upwell.export_files(own, tmp_path / "export.zarr")
+    upwell.mirror_files(other, tmp_path / "other", icechunk=icechunk)
+    upwell.mirror_files(own, tmp_path / "kind", icechunk=not icechunk)
+    for place, why in [
+        ("export.zarr", "neither empty nor a mirror"),
+        ("other", f"mirror of '{name}/b'"),
+        ("kind", f"is the {'Zarr' if icechunk else 'Icechunk'} mirror"),
+    ]:
+        with watched(kill_at=0), pytest.raises(FileExistsError, match=why):
+            upwell.mirror_files(own, tmp_path / place, icechunk=icechunk, recheck=True)
+
+
+def test_it_spares_files_that_others_put_beside_its_own(store, name, target):
+    new_run(store, f"{name}/a", 0)
+    upwell.mirror_files(store[name], target)
+    (target / "b").mkdir()
+    for folder in "ab":
+        (target / folder / "index.html").write_text("ours")
+    store.delete(f"{name}/a")
+    upwell.mirror_files(store[name], target)
+    new_run(store, f"{name}/b", 0)
+    with pytest.raises(FileExistsError, match="copy/b is not this mirror's"):
+        upwell.mirror_files(store[name], target)
+    assert sorted(files(target)) == ["a", "a/index.html", "b", "b/index.html", "zarr.json"]
+
+
+def test_a_damaged_ledger_is_refused_or_harmless(store, name, target):
+    upwell.mirror_files(run := new_run(store, name, 0), target)
+    sound, random = (
+        (ledger := target / ".upwell-mirror/ledger.json").read_bytes(),
+        np.random.default_rng(0),
+    )
+    refused = 0
+    for at in random.integers(len(sound), size=200):
+        ledger.write_bytes(
+            sound[:at] + random.choice([b"", b"7", b"[", b'"', b"\xff"]) + sound[at + 1 :]
+        )
+        try:
+            assert survives(0, lambda: upwell.mirror_files(run, target))
+        except (ValueError, FileExistsError) as error:
+            refused += 1
+            assert str(target) in str(error)
+    assert refused > 150
+
+
+def test_recheck_mends_only_what_is_wrong(store, name, target):
+    upwell.mirror_files(run := new_run(store, name, 0, 6), target)
+    sound = files(target)
+    (target / "sst/c/0/0/0").write_bytes(b"torn")
+    for key in ("sst/c/1/1/0", "zarr.json"):
+        (target / key).unlink()
+    assert chunks_sent(run, target, recheck=True) == ["sst/c/0/0/0", "sst/c/1/1/0"]
+    assert files(target) == sound
+
+
+def test_each_update_of_icechunk_is_one_commit_on_its_own(store, name, target):
+    run = new_run(store, name)
+    for hour in (0, 6, None):
+        if hour is not None:
+            run.append({"time": hour, "sst": np.ones((3, 3))})
+        upwell.mirror_files(run, target, icechunk=True)
+    assert len([*repository(target).ancestry(branch="main")]) == 3  # With its empty first one.
+    stranger = repository(target).writable_session("main")
+    zarr.open_array(stranger.store, path="sst")[0] = 5
+    stranger.commit("by hand")
+    with pytest.raises(FileExistsError, match="someone else has changed"):
+        upwell.mirror_files(run, target, icechunk=True)
+    upwell.mirror_files(run, target, icechunk=True, recheck=True)
+    np.testing.assert_equal(of_copy(store_of(target, True)), of_source(run))
+
+
+def test_what_cannot_be_mirrored(store, name, target):
+    run = new_run(store, name, 0)
+    with pytest.raises(TypeError, match="only a group"):
+        upwell.mirror_files(run["sst"], target)
+    with run.snapshot() as frozen, pytest.raises(ValueError, match="never changes"):
+        upwell.mirror_files(frozen, target)
+    with pytest.raises(FileNotFoundError, match="no directory"):
+        upwell.mirror_files(run, target / "below")
+    assert not target.exists()
+
+
+def test_the_command_follows_through_kills_and_a_missing_group(store, name, tmp_path, target):
+    run, log = new_run(store, name), tmp_path / "log"
+    words = [UPWELL, "mirror", name, target, "--follow", "--cluster", store.address]
+
+    def await_title(title):
+        store[name].attrs["title"] = title
+        top = target / "zarr.json"
+        wait_until(lambda: top.exists() and f'"{title}"' in top.read_text())
+        np.testing.assert_equal(of_copy(target), of_source(store[name]))
+
+    for hour in range(2):
+        with log.open("w") as out, subprocess.Popen(words, stderr=out) as follower:
+            try:
+                await_title(f"started {hour}")
+                with pytest.raises(FileExistsError, match="another mirror"):
+                    upwell.mirror_files(run, target)
+                run.append({"time": hour, "sst": np.ones((3, 3))})
+                await_title(f"appended {hour}")
+                if hour:
+                    store.delete(name)
+                    wait_until(lambda: "trying again" in log.read_text())
+                    assert len(of_copy(target)["sst"][1]) == 2
+                    run = new_run(store, name, 5)
+                    await_title("replaced")
+            finally:
+                follower.kill()
+        run["sst"][0, 0] = -1
