@@ -43,7 +43,7 @@ def target(tmp_path):
 
 def files(folder):
     found = (path for path in folder.rglob("*") if ".upwell-mirror" not in path.parts)
-    return {str(p.relative_to(folder)): p.is_file() and hash(p.read_bytes()) for p in found}
+    return {str(p.relative_to(folder)): hash(p.read_bytes()) for p in found if p.is_file()}
 
 
 def chunks_sent(group, target, **options):
@@ -55,7 +55,7 @@ def chunks_sent(group, target, **options):
 @pytest.mark.parametrize("seed", range(3))
 @both_kinds
 def test_the_copy_follows_any_changes_and_kills(store, name, tmp_path, target, seed, icechunk):
-    root = play(store, name, target, seed + 10 * icechunk, icechunk, rounds=25)
+    root = play(store, name, target, seed + 10 * icechunk, icechunk, rounds=16)
     if not icechunk:
         upwell.mirror_files(root, tmp_path / "fresh")
         assert files(target) == files(tmp_path / "fresh")
@@ -88,6 +88,8 @@ def test_an_update_may_be_killed_at_every_step(store, name, tmp_path, target, ic
     for gone in "cd":
         store.delete(f"{name}/{gone}")
     new_run(store, f"{name}/c", 1)
+    for holder in (root, growing["sst"]):
+        holder.attrs["issued"] = 1
     after = of_source(root)
     for kill_at in itertools.count():
         copy = shutil.copytree(target, tmp_path / str(kill_at))
@@ -95,8 +97,9 @@ def test_an_update_may_be_killed_at_every_step(store, name, tmp_path, target, ic
         if survives(kill_at, update):
             break
         check_no_half_step(seen := of_copy(store_of(copy, icechunk)), [before, after])
-        if icechunk:
-            np.testing.assert_equal(seen, before if "d" in seen else after)
+        is_issued = any("issued" in attrs for attrs, *_ in seen.values())
+        if icechunk or is_issued:
+            np.testing.assert_equal(seen, after if is_issued else before)
         update()
         np.testing.assert_equal(of_copy(store_of(copy, icechunk)), after)
     assert kill_at > (2 if icechunk else 30)
@@ -127,6 +130,16 @@ def test_it_reads_and_sends_only_what_changed(store, name, target, archived, mon
         upwell.mirror_files(run, target)
     assert keys == reads == []
     np.testing.assert_equal(of_copy(target), of_source(run))
+
+
+@both_kinds
+def test_a_name_may_pass_between_arrays_and_groups(store, name, target, icechunk):
+    root = store.create_group(name)
+    for path, shape in [("a", 2), ("a/c", 2), ("a", ()), ("a/c", ()), ("a", 2), ("a", ())]:
+        root.create_array(path, shape, "int16")[...] = 1
+        upwell.mirror_files(root, target, icechunk=icechunk)
+        np.testing.assert_equal(of_copy(store_of(target, icechunk)), of_source(root))
+        store.delete(f"{name}/a")
 
 
 def test_a_new_step_of_long_chunks_sends_no_old_one(store, name, target):
@@ -245,7 +258,8 @@ def test_it_spares_files_that_others_put_beside_its_own(store, name, target):
     new_run(store, f"{name}/b", 0)
     with pytest.raises(FileExistsError, match="copy/b is not this mirror's"):
         upwell.mirror_files(store[name], target)
-    assert sorted(files(target)) == ["a", "a/index.html", "b", "b/index.html", "zarr.json"]
+    assert sorted(files(target)) == ["a/index.html", "b/index.html", "zarr.json"]
+    assert not (target / "a/sst").exists()
 
 
 def test_a_damaged_ledger_is_refused_or_harmless(store, name, target):

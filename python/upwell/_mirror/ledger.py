@@ -90,8 +90,11 @@ def _parse(data: bytes) -> tuple[dict[str, Any], str, Ledger]:
     )
 
 
+_encode = json.JSONEncoder(default=_as_json, separators=(",", ":")).encode
+
+
 def digest_of(value: Any) -> str:
-    return hashlib.sha256(json.dumps(value, default=_as_json).encode()).hexdigest()[:20]
+    return hashlib.sha256(_encode(value).encode()).hexdigest()[:20]
 
 
 class Book:
@@ -127,7 +130,7 @@ class Book:
     def _swap(self, ledger: Ledger) -> bool:
         stored = {"format": _FORMAT, "owner": self._owner, "run": self._run}
         stored |= {"digest": digest_of(vars(ledger)), "ledger": vars(ledger)}
-        data = json.dumps(stored, default=_as_json, separators=(",", ":")).encode()
+        data = _encode(stored).encode()
         self._tag = self._place.swap(_KEY, self._tag, data)
         return self._tag is not None
 

@@ -6,7 +6,7 @@ import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from upwell import _native
 from upwell._catalog import Contents
@@ -18,7 +18,7 @@ from upwell._mirror.directory import Directory
 from upwell._mirror.ledger import FOLDER, Book, Ledger, Place
 from upwell._mirror.plain_zarr import PlainZarr
 from upwell._mirror.planning import Plan, kept_arrays
-from upwell._mirror.showing import Showing
+from upwell._mirror.showing import Form, Showing
 from upwell._session import Session
 from upwell.errors import Error
 
@@ -27,7 +27,6 @@ if TYPE_CHECKING:
 
 DEFAULT_WORKERS = 16
 LEAST_PAUSE_S = 0.25
-PAUSE_PER_LOOK = 2  # A follower that finds nothing to do rests so many times as long as it looked.
 LONGEST_RETRY_PAUSE_S = 8.0
 
 _log = logging.getLogger("upwell.mirror")
@@ -49,6 +48,7 @@ class Mirror:
         cluster = _native.log_place(self._session.client).cluster
         self._book = Book(place, cluster, self._name, self._target.kind)
         self._ledger: Ledger | None = None  # As the last update left it, if that ended well.
+        self._forms: dict[Any, Form] = {}
         self._quiet_at = 0  # A version at which there was nothing to do.
 
     def _plan(self, session: Session, root: Contents, old: Ledger, now: _native.LogPlace) -> Plan:
@@ -61,7 +61,8 @@ class Mirror:
                 "that may hold data which the cluster has lost; save what you need, and then pass "
                 "--recheck"
             )
-        showing, written = Showing(root, self._unpublished), {}
+        showing, written = Showing(root, self._unpublished, self._forms), {}
+        self._forms = showing.forms
         if old.since:
             ids = [entry.id for entry in kept_arrays(showing, old).values()]
             written = _native.written_since(
@@ -102,8 +103,8 @@ class Mirror:
             try:
                 if self.is_behind():
                     self.update()
-                else:
-                    time.sleep(max(LEAST_PAUSE_S, PAUSE_PER_LOOK * (time.thread_time() - began)))
+                else:  # Looking takes at most half a core.
+                    time.sleep(max(LEAST_PAUSE_S, time.thread_time() - began))
                 retry_pause_s = LEAST_PAUSE_S
             except (FileExistsError, PermissionError, ValueError):
                 raise

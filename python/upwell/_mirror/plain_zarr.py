@@ -1,8 +1,10 @@
 """Updates a plain Zarr store, in an order that shows a reader no step before all of its cells."""
 
+import json
 from collections.abc import Mapping
 from concurrent.futures import Executor
 from dataclasses import replace
+from typing import Any
 
 from upwell._files import zarr_target
 from upwell._mirror.copying import copy_cells, first_relabelled
@@ -19,6 +21,15 @@ class PlainZarr:
 
     def check(self, ledger: Ledger) -> None:
         """Nothing but the ledger tells who has written to a plain store."""
+
+    def _attrs(self) -> dict[str, Any]:
+        """Those that the store shows now, by path."""
+        try:
+            top = json.loads((self._place.get(zarr_target.key_of("")) or [b""])[0])
+            nodes = top["consolidated_metadata"]["metadata"] | {"": top}
+            return {path: node["attributes"] for path, node in nodes.items()}
+        except (ValueError, TypeError, LookupError):  # It is missing or damaged, and shows none.
+            return {}
 
     def _show(self, documents: Documents, pool: Executor) -> None:
         for batch in zarr_target.inner_first(documents):
@@ -39,7 +50,7 @@ class PlainZarr:
         ):
             if is_used:
                 raise FileExistsError(f"{place}/{path} is not this mirror's; move it away")
-        retreat = plan.retreat(first_relabelled(session, plan, place.root, pool))
+        retreat = plan.retreat(first_relabelled(session, plan, place.root, pool), self._attrs)
         book.store(plan.during, finished=False)
         self._show(retreat, pool)
         first = plan.in_the_way()

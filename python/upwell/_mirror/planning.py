@@ -1,6 +1,7 @@
 """Works out what one update must do, from the ledger and from what the cluster says was written."""
 
-from collections.abc import Iterator, Mapping, Sequence
+import functools
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -25,7 +26,7 @@ def kept_arrays(showing: Showing, old: Ledger) -> dict[str, Entry]:
     return {
         path: entry
         for path, entry in old.arrays.items()
-        if (shown := showing.arrays.get(path)) and entry.is_of(shown.info.id, shown.coding)
+        if (shown := showing.arrays.get(path)) and entry.is_of(shown.info.id, shown.form.coding)
     }
 
 
@@ -45,7 +46,7 @@ class Plan:
         for path, shown in showing.arrays.items():
             nothing: Region = [[] for _ in shown.shape]
             entry = self.kept.get(path) or Entry(
-                shown.info.id, shown.coding, shown.fitting_chunks(), [], nothing, nothing
+                shown.info.id, shown.form.coding, shown.fitting_chunks(), [], nothing, nothing
             )
             sure, used = overlap(entry.sure, shown.region), [*map(either, entry.used, shown.region)]
             during[path] = replace(entry, sure=sure, used=used)
@@ -54,8 +55,7 @@ class Plan:
             stale = [overlap(box, sure) for box in boxes] if old.since else [sure]
             if work := [*outside(used, sure), *filter(all, stale)]:
                 self.work[path] = work
-        self.documents = self._documents(after, showing.groups)
-        digests = {path: digest_of(document) for path, document in self.documents.items()}
+        digests = self._digests(after, showing.groups)
         self.changed = {path for path in digests if digests[path] != old.documents.get(path)}
         self._staying = self._staying_groups()
         gone = old.documents.keys() - self.kept.keys() - (showing.groups.keys() - old.arrays.keys())
@@ -69,10 +69,39 @@ class Plan:
     def is_empty(self) -> bool:
         return bool(self.old.since) and not (self.work or self.changed or self.during.rubbish)
 
-    def _documents(self, entries: Mapping[str, Entry], groups: Mapping[str, Any]) -> Documents:
-        shown = self.showing.arrays
-        arrays = {p: shown[p].document(e.shape, e.sure, e.chunks) for p, e in entries.items()}
-        return zarr_target.tree_documents(groups, arrays)
+    @functools.cached_property
+    def documents(self) -> Documents:
+        return self._documents(self.after.arrays, self.showing.groups, {})
+
+    def _digests(self, entries: Mapping[str, Entry], groups: Mapping[str, Any]) -> dict[str, str]:
+        """They stand for `_documents`, and are much quicker to make."""
+        digests: dict[str, str] = {}
+        children: dict[str, dict[str, str]] = {at: {} for at in groups}
+        for path in sorted([*entries, *groups], reverse=True):
+            zarr_target.check_name(path)
+            if entry := entries.get(path):
+                facts: list[Any] = [
+                    self.showing.arrays[path].form.digest,
+                    entry.shape,
+                    entry.sure,
+                    entry.chunks,
+                ]
+            else:
+                facts = [groups[path], children[path]]
+            digests[path] = children[parent_of(path)][path] = digest_of(facts)
+        return digests
+
+    def _documents(
+        self, entries: Mapping[str, Entry], groups: Mapping[str, Any], attrs: Mapping[str, Any]
+    ) -> Documents:
+        """`attrs` take the place of the nodes' own."""
+        arrays = {
+            path: self.showing.arrays[path].document(
+                own.shape, own.sure, own.chunks, attrs.get(path)
+            )
+            for path, own in entries.items()
+        }
+        return zarr_target.tree_documents({at: attrs.get(at, groups[at]) for at in groups}, arrays)
 
     def _staying_groups(self) -> dict[str, Any]:
         """A group whose arrays are all new is left out until they are whole."""
@@ -84,7 +113,7 @@ class Plan:
     def new_paths(self) -> list[str]:
         """The outermost ones that the copy has never used."""
         known = self.old.nodes()
-        return [p for p in self.documents if p and p not in known and parent_of(p) in known]
+        return [p for p in self.documents if p not in known and known.get(parent_of(p)) is False]
 
     def in_the_way(self) -> dict[str, bool]:
         """The rubbish that must go before anything is written."""
@@ -94,9 +123,11 @@ class Plan:
             if path in self.documents or not self.showing.arrays.keys().isdisjoint(_upwards(path))
         }
 
-    def retreat(self, ends: Mapping[tuple[str, str], int]) -> Documents:
+    def retreat(
+        self, ends: Mapping[tuple[str, str], int], old_attrs: Callable[[], Mapping[str, Any]]
+    ) -> Documents:
         """Gives the documents that stop showing what is about to go, and notes that in `during`.
-        Each run of `ends` is cut short there."""
+        Each run of `ends` is cut short there. New attributes wait for the new cells."""
         entries, has_lost = dict(self.during.arrays), set(self.in_the_way())
         for path, old in self.kept.items():
             shown, entry = self.showing.arrays[path], entries[path]
@@ -109,8 +140,10 @@ class Plan:
                 has_lost.add(path)
         if not has_lost:
             return {}
-        documents = self._documents({p: e for p, e in entries.items() if e.shape}, self._staying)
-        documents = {p: d for p, d in documents.items() if digest_of(d) != self.old.documents[p]}
+        visible = {path: entry for path, entry in entries.items() if entry.shape}
+        digests = self._digests(visible, self._staying)
+        documents = self._documents(visible, self._staying, old_attrs())
+        documents = {p: own for p, own in documents.items() if digests[p] != self.old.documents[p]}
         self.changed |= documents.keys()
         unsure = self.during.documents | dict.fromkeys(documents, "")
         self.during = replace(self.during, arrays=entries, documents=unsure)

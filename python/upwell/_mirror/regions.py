@@ -19,11 +19,16 @@ def span(start: int, stop: int) -> Runs:
 
 def runs_of(ranges: Iterable[Any]) -> Runs:
     """Of ranges that rise and do not overlap."""
-    return either([edge for run in ranges for edge in span(run.start, run.stop)], [])
+    edges: Runs = []
+    for run in ranges:
+        edges += span(edges.pop() if edges[-1:] == [run.start] else run.start, run.stop)
+    return edges
 
 
 def _combined(keeps: Callable[[int, int], Any]) -> Callable[[Runs, Runs], Runs]:
     def combine(a: Runs, b: Runs) -> Runs:
+        if not b or a == b:  # As nearly always.
+            return a if keeps(1, bool(b)) else []
         edges: Runs = []
         for edge in sorted({*a, *b}):
             if keeps(bisect.bisect(a, edge) % 2, bisect.bisect(b, edge) % 2) != len(edges) % 2:

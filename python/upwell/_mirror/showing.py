@@ -1,6 +1,7 @@
 """Works out what the copy shows of a group: which cells, in what chunks, with what metadata."""
 
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -8,10 +9,11 @@ import numpy as np
 
 from upwell import _native
 from upwell._blocks import grown
-from upwell._catalog import Contents, join, parent_of
+from upwell._catalog import Contents, parent_of
 from upwell._files import zarr_target
 from upwell._files.outgoing import Described
-from upwell._mirror.regions import Region, Runs, pairs, runs_of, span, without
+from upwell._mirror.ledger import digest_of
+from upwell._mirror.regions import Region, Runs, both, pairs, runs_of, span, without
 from upwell._runs import runs_along
 
 MISSING_KEY = "upwell_missing_steps"
@@ -26,6 +28,14 @@ class _Run:
     labels: set[int]
 
 
+class Form:
+    """How arrays of one type, fill, dimensions and attributes are stored."""
+
+    def __init__(self, spec: _native.ArraySpec) -> None:
+        self.document, self.coding = zarr_target.form_and_coding(Described(spec))
+        self.digest = digest_of(self.document)
+
+
 @dataclass(frozen=True)
 class Shown:
     """One array. A scalar counts as one cell along one dimension, except in its document."""
@@ -33,8 +43,7 @@ class Shown:
     info: _native.ArrayInfo
     shape: list[int]
     region: Region  # Its other cells are fill.
-    form: dict[str, Any]  # Its document, but for the shape and the chunks.
-    coding: str  # Differs if the same cells would be stored otherwise.
+    form: Form
     runs: dict[int, tuple[str, str]]  # By axis. Arrays with the same run have one length.
     labelled: list[int]  # The axes whose steps it labels.
 
@@ -49,13 +58,18 @@ class Shown:
         most = SHARED_CHUNK_BYTES // (math.prod(chunks) * cell_bytes)
         return [*chunks[:axis], max(1, min(own[axis], most)), *chunks[axis + 1 :]]
 
-    def document(self, shape: list[int], region: Region, chunks: list[int]) -> dict[str, Any]:
+    def document(
+        self, shape: list[int], region: Region, chunks: list[int], attrs: Any = None
+    ) -> dict[str, Any]:
+        """`attrs` take the place of its own."""
+        attrs = dict(self.form.document["attributes"] if attrs is None else attrs)
+        attrs.pop(MISSING_KEY, None)
         if self.info.spec.scalar:
-            return zarr_target.shaped(self.form, (), ())
+            return zarr_target.shaped(self.form.document, (), ()) | {"attributes": attrs}
         gaps = (without(span(0, n), runs) for n, runs in zip(shape, region, strict=True))
         missing = {d: pairs(gap) for d, gap in zip(self.info.spec.dims, gaps, strict=True) if gap}
-        attrs = self.form["attributes"] | ({MISSING_KEY: _spelled(missing)} if missing else {})
-        return zarr_target.shaped(self.form, shape, chunks) | {"attributes": attrs}
+        attrs |= {MISSING_KEY: _spelled(missing)} if missing else {}
+        return zarr_target.shaped(self.form.document, shape, chunks) | {"attributes": attrs}
 
 
 def _spelled(missing: dict[str, list[list[int]]]) -> str:
@@ -65,25 +79,22 @@ def _spelled(missing: dict[str, list[list[int]]]) -> str:
     )
 
 
-def _shown(info: _native.ArrayInfo, runs: dict[str, _Run], unpublished: bool) -> Shown:
+def _shown(info: _native.ArrayInfo, form: Form, runs: dict[str, _Run], unpublished: bool) -> Shown:
     spec, order = info.spec, info.order_dim
     shape, along = spec.shape, {at: runs[dim] for at, dim in enumerate(spec.dims) if dim in runs}
     labelled = [axis for axis, run in along.items() if info.id in run.labels]
-    gaps: Region = [[] for _ in shape]
     for axis, run in along.items():
         shape[axis] = min(shape[axis], max(run.steps, default=0))
-        gaps[axis] = [] if axis in labelled else without(span(0, shape[axis]), run.steps)
+    region = [span(0, length) for length in shape]
+    for axis in along.keys() - labelled:
+        region[axis] = both(region[axis], along[axis].steps)
     if order not in along and unpublished:
-        gaps[order] = runs_of(info.withdrawn)
+        region[order] = without(region[order], runs_of(info.withdrawn))
     elif order not in along and (info.published or info.withdrawn):
-        gaps[order] = without(span(0, shape[order]), runs_of(info.published))
-    region = [
-        without(span(0, n), gap) if gap else span(0, n) for n, gap in zip(shape, gaps, strict=True)
-    ]
+        region[order] = both(region[order], runs_of(info.published))
     stale = without(runs_of(info.withdrawn), runs_of(info.rewritten)) if info.late else []
     region[order] = without(without(region[order], runs_of(info.dropped)), stale)
-    form, coding = zarr_target.form_and_coding(Described(spec))
-    return Shown(info, shape, region, form, coding, {a: r.key for a, r in along.items()}, labelled)
+    return Shown(info, shape, region, form, {a: run.key for a, run in along.items()}, labelled)
 
 
 def _visible(group: Contents) -> Contents:
@@ -97,16 +108,19 @@ def _visible(group: Contents) -> Contents:
 class Showing:
     """All of it, by relative path. Steps keep their indices, so no chunk ever has to move."""
 
-    def __init__(self, root: Contents, unpublished: bool) -> None:
+    def __init__(self, root: Contents, unpublished: bool, known: Mapping[Any, Form]) -> None:
+        """`known` are the `forms` of an earlier one, which take most of the time to make."""
         root, self._unpublished = _visible(root), unpublished
         self.groups = zarr_target.group_attributes(root)
+        self.arrays: dict[str, Shown] = {}
+        self.forms: dict[Any, Form] = {}
         self.idle: list[str] = []  # The runs that have cells, and have published none.
         runs = self._runs(root)
-        self.arrays = {
-            join(at, name): _shown(info, runs[at], unpublished)
-            for at, group in root.walk()
-            for name, info in group.ordered_arrays().items()
-        }
+        for path, info in root.by_path().items():
+            spec = info.spec
+            key = spec.dtype, spec.fill_value, spec.scalar, *spec.dims, *spec.attributes.items()
+            form = self.forms[key] = self.forms.get(key) or known.get(key) or Form(spec)
+            self.arrays[path] = _shown(info, form, runs[parent_of(path)], unpublished)
 
     def _runs(self, root: Contents) -> dict[str, dict[str, _Run]]:
         """By group and dimension."""
@@ -115,15 +129,11 @@ class Showing:
             dims[at] = dims.get(parent_of(at), set()) | {group.steps_dim() or "time"}
         found: dict[str, dict[str, _Run]] = {at: {} for at in dims}
         for dim in set[str]().union(*dims.values()):
-            runs = {
-                at: r for at, r in runs_along(root, dim).items() if dim in dims[at] and r.has_steps
-            }
-            judged = {
-                run.name: self._judged(run, root)
-                for run in {r.name: r for r in runs.values()}.values()
-            }
-            for at, run in runs.items():
-                found[at][dim] = judged[run.name]
+            judged: dict[str, _Run] = {}
+            for at, run in runs_along(root, dim).items():
+                if dim in dims[at] and run.has_steps:
+                    judged[run.name] = judged.get(run.name) or self._judged(run, root)
+                    found[at][dim] = judged[run.name]
         return found
 
     def _judged(self, run: _native.GroupSteps, root: Contents) -> _Run:
