@@ -20,7 +20,8 @@ import zarr
 from support import command, s3_server
 
 import upwell
-from upwell._mirror import icechunk_repository, mirroring
+from upwell._files import repositories
+from upwell._mirror import mirroring
 
 VARIABLES = [f"v{number}" for number in range(10)]
 SIZES = {  # Cycles, steps and the grid.
@@ -42,8 +43,7 @@ def check(root: Any, target: str, is_icechunk: bool) -> None:
     with mirroring.opened(target) as place:
         store: Any = place.root
         if is_icechunk:
-            repository = icechunk_repository.IcechunkRepository(place).opened()
-            store = repository.readonly_session("main").store
+            store = repositories.opened(target).readonly_session("main").store
         copy = zarr.open_group(store, mode="r")
         for path in (f"{cycle}/{name}" for cycle in root for name in ["time", *VARIABLES]):
             assert np.array_equal(copy[path][...], root[path][...], equal_nan=True), path

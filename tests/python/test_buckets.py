@@ -41,6 +41,12 @@ def test_a_mirror_follows_any_changes_and_kills(store, name, bucket, icechunk):
     root = play(store, name, f"{bucket}/{name}/copy", 20 + icechunk, icechunk, rounds=15)
     with watched(kill_at=0), pytest.raises(FileExistsError, match="neither empty nor a mirror"):
         upwell.mirror_files(root, f"{bucket}/{name}", icechunk=icechunk)
+    if icechunk:
+        back = upwell.import_files(f"{bucket}/{name}/copy", store, f"{name}/back", skip=root.cycles)
+        np.testing.assert_equal(back["depth"][:], root["depth"][:])
+    else:
+        with pytest.raises(ValueError, match="is in S3; attach it"):
+            upwell.import_files(f"{bucket}/{name}/copy", store, f"{name}/back")
     root.create_array("é 50%25 #?*/a[0]", 2, "i2")[:] = 1
     for _ in range(2):
         upwell.mirror_files(root, target := f"{bucket}/{name}/co/", icechunk=icechunk)

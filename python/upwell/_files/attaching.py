@@ -188,7 +188,7 @@ def attach_files(
     if append and not sources:
         files = _stores_to_follow(session, name)
     else:
-        files = _pinned(session, list(map(str, expand(sources, session))))
+        files = _pinned(session, expand(sources, session))
     staging = None
     if not (append and name in cluster):
         staging = Staging(session, name, replace=replace, remedy="pass --replace or --append")

@@ -3,7 +3,9 @@
 import argparse
 import atexit
 import gc
+import glob
 import logging
+import os
 import re
 import sys
 from typing import Any
@@ -13,12 +15,13 @@ import upwell
 GC_THRESHOLD = 100_000
 
 _IMPORT_HELP = """\
-Copies netCDF files or Zarr stores into the cluster. Several files are joined along time.
+Copies netCDF, GRIB, Zarr or Icechunk into the cluster. Several files are joined along time.
 NAME appears only once it is whole. Run the same command again to resume.
 
 Example:
   upwell import run/*.nc --name ocean --chunks time=1,lat=256,lon=256
   upwell import run/tomorrow.nc --name ocean --append
+  upwell import gfs.*.grib2 forcing    # NAME may also come last
 """
 _ATTACH_HELP = """\
 Makes a dataset of netCDF files or Zarr stores, which the nodes then read where they are.
@@ -110,7 +113,7 @@ def _parser() -> argparse.ArgumentParser:
     for verb, description, many in (("attach", _ATTACH_HELP, "*"), ("import", _IMPORT_HELP, "+")):
         add = adds[verb] = verbs.add_parser(verb, description=description, **style).add_argument
         add("sources", nargs=many, metavar="SOURCE")
-        add("--name", required=True)
+        add("--name", required=verb == "attach")
         add("--append", action="store_true", help="add the files' steps to NAME, if it exists")
         add("--dim", help="the dimension to join files along (default: their time)")
         add("--keep-order", action="store_true", help="join files as given, not by their times")
@@ -172,6 +175,10 @@ def main(words: list[str]) -> int:
         parser.error("--trust-times goes with --refresh")
     if verb == "attach" and refresh == bool(options["sources"] or options["append"]):
         parser.error("attach takes either SOURCE, --append or --refresh")
+    if verb == "import" and options["name"] is None:
+        options["name"] = last = options["sources"].pop()
+        if not options["sources"] or glob.has_magic(last) or os.path.lexists(last):
+            parser.error(f"{last} may be a source; pass --name to name the dataset")
     archive, at = options.pop("archive", None), options.pop("at", None)
     address, credentials = options.pop("cluster"), options.pop("credentials")
     if address if archive else at:

@@ -4,6 +4,7 @@ import contextlib
 import glob
 import itertools
 import os
+import re
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from upwell.errors import PermissionDenied
 StrPath = str | os.PathLike[str]
 
 METADATA_FILES = ("zarr.json", ".zgroup", ".zarray")
+GRIB_SIGNATURE = rb"(?!CDF|\x89HDF).*GRIB"  # A bulletin's heading may come first.
 _NETCDF_SUFFIXES = {".nc", ".nc3", ".nc4", ".cdf", ".netcdf"}
 _COMPRESSED_SUFFIXES = {".gz", ".bz2", ".xz", ".zst", ".z"}
 _SIGNATURES = (*classic.SIGNATURES, b"\x89HDF")
@@ -34,8 +36,28 @@ def has_metadata(folder: AnyPath) -> bool:
     return any((folder / name).is_file() for name in METADATA_FILES)
 
 
+def is_repository(address: str) -> bool:
+    """Whether it is one of Icechunk's, of either version of that format."""
+    marks = "repo", "refs/branch.main/ref.json"
+    if not address.startswith(BUCKET_SCHEME):
+        return Path(address, "snapshots").is_dir() and any(
+            Path(address, m).is_file() for m in marks
+        )
+    from upwell._files.bucket import Bucket
+
+    with (bucket := Bucket(address)).errors():
+        return any(map(bucket.has, marks))
+
+
 def is_store(path: AnyPath) -> bool:
     return path.is_dir() or path.name.lower().endswith(".zip")
+
+
+def is_grib(file: Path) -> bool:
+    if not file.is_file() or file.suffix.lower() in _NETCDF_SUFFIXES or is_store(file):
+        return False
+    with file.open("rb") as raw:
+        return bool(re.match(GRIB_SIGNATURE, raw.read(128), re.DOTALL))
 
 
 def _is_netcdf(file: AnyPath) -> bool:
@@ -50,7 +72,7 @@ def _is_netcdf(file: AnyPath) -> bool:
 
 def _inside(folder: AnyPath) -> list[AnyPath]:
     """The netCDF files and Zarr stores in a directory or, if it has no files, further down."""
-    if has_metadata(folder):
+    if has_metadata(folder) or (isinstance(folder, Path) and is_repository(str(folder))):
         return [folder]
     entries: list[AnyPath] = sorted(folder.iterdir(), key=lambda entry: entry.name)
     kinds = [(entry, entry.is_dir()) for entry in entries]
@@ -101,17 +123,20 @@ def _matches(source: str, session: Session | None) -> list[AnyPath]:
     return [Path(_absolute(match)) for match in local]
 
 
-def expand(sources: StrPath | Iterable[StrPath], session: Session | None = None) -> list[AnyPath]:
+def expand(sources: StrPath | Iterable[StrPath], session: Session | None = None) -> list[str]:
     """Absolute paths. With `session`, its nodes look for what this machine does not have.
 
     Raises FileNotFoundError for a source that matches nothing.
     """
-    files: list[AnyPath] = []
+    files: list[str] = []
     given = [sources] if isinstance(sources, str | os.PathLike) else sources
     for source in map(os.path.expanduser, map(str, given)):
-        if not (matches := _matches(source, session)):
+        if session is None and source.startswith(BUCKET_SCHEME) and is_repository(source):
+            files.append(source)
+        elif matches := _matches(source, session):
+            files += (str(file) for match in matches for file in _sources_in(match))
+        else:
             raise FileNotFoundError(f"there is no file or directory {source}")
-        files += (file for match in matches for file in _sources_in(match))
     if not files:
         raise ValueError("there are no sources; name at least one file")
     return files

@@ -1,14 +1,14 @@
-"""`import_files`: copies netCDF files or Zarr stores into a cluster."""
+"""`import_files`: copies netCDF, GRIB, Zarr or Icechunk into a cluster."""
 
 import functools
 import hashlib
 import itertools
 import math
 import time
-from collections.abc import Collection, Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,15 +16,20 @@ from numpy.typing import NDArray
 from upwell import _native
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, all_fill, boxes, grown, in_order, shape_of_box
+from upwell._catalog import Contents
 from upwell._cluster import Cluster
 from upwell._commit import Draft, commit
-from upwell._files import appending, netcdf_source, ranks, series, zarr_source
-from upwell._files.finding import StrPath, expand, is_store
+from upwell._files import appending, grib_source, netcdf_source, ranks, series, zarr_source
+from upwell._files.finding import StrPath, expand, is_grib, is_repository, is_store
 from upwell._files.progress import progress_bar
 from upwell._files.source import Cells, Source
 from upwell._files.workers import processes
+from upwell._interrupts import threads
 from upwell._schema import MAX_ALIGNED_BYTES, aligned_block, array_specs, group_attributes
 from upwell._staging import Staging
+
+if TYPE_CHECKING:
+    from upwell._files.repositories import NewestCommit
 
 SAVE_EVERY_S = 1.0
 BLOCKS_PER_TASK = 3
@@ -44,6 +49,43 @@ def _fingerprint(files: list[str], settings: object) -> str:
 def _scan(file: str, skip: Collection[str]) -> Source:
     scan = zarr_source.scan if is_store(Path(file)) else netcdf_source.scan
     return scan(file, skip)
+
+
+def _are_all(files: list[str], kind: str, is_so: Callable[[str], bool]) -> bool:
+    others = [*itertools.filterfalse(is_so, files)]
+    if 0 < len(others) < len(files):
+        raise ValueError(f"{others[0]} is not {kind}, but other sources are; import them apart")
+    return not others
+
+
+def _newest_commits(files: list[str]) -> "list[NewestCommit]":
+    """Empty unless they are Icechunk repositories."""
+    if not _are_all(files, "Icechunk", is_repository):
+        return []
+    from upwell._files.repositories import NewestCommit
+
+    return [*map(NewestCommit, files)]
+
+
+def _scan_all(
+    pool: Executor,
+    files: list[str],
+    skip: list[str],
+    dim: str | None,
+    append: bool,
+    stored: Contents | None,
+) -> list[Source]:
+    """`stored` is the dataset to append to, if it exists."""
+    if not _are_all(files, "GRIB", lambda file: is_grib(Path(file))):
+        return ranks.assembled(pool, list(pool.map(_scan, files, itertools.repeat(skip))))
+    source = grib_source.scan(pool, files, skip, dim or (stored.steps_dim() if stored else None))
+    if append and not source.schema.unlimited:
+        raise ValueError(
+            f"{files[0]} has one time, so say what grows: --dim step, time or valid_time"
+        )
+    if stored:
+        grib_source.check_same_kinds(source, stored)
+    return [source]
 
 
 def _read(cells: Cells, box: Box, array: Array) -> tuple[Array, Box, NDArray[Any]]:
@@ -96,7 +138,7 @@ def import_files(
     workers: int = DEFAULT_WORKERS,
     progress: bool | None = None,
 ) -> Any:
-    """Imports netCDF files or Zarr stores bit for bit, and returns the new group or array.
+    """Imports netCDF, GRIB, Zarr or Icechunk, and returns the new group or array.
 
     Several files are joined along `dim`, by default their time, in the order of their labels unless
     `keep_order`. `skip` leaves variables out. `name` appears only once all is copied. After a
@@ -104,11 +146,13 @@ def import_files(
 
     With `append`, the files' steps are added to `name` in one commit, if it exists.
     """
-    files = list(map(str, expand(sources)))
+    files = expand(sources)
     skip = [skip] if isinstance(skip, str) else sorted(skip)
     if append and replace:
         raise ValueError("an import either appends or replaces; pass only one of them")
-    settings = (dim, keep_order, skip, chunks, BLOCK_BYTES)
+    settings: tuple[Any, ...] = (dim, keep_order, skip, chunks, BLOCK_BYTES)
+    if commits := _newest_commits(files):
+        files, settings = [], (*settings, *(own.name for own in commits))
     fingerprint = _fingerprint(files, settings)
 
     def check_files() -> None:
@@ -119,8 +163,10 @@ def import_files(
     session.writer()
     if not (append and name in cluster):
         staging = Staging(session, name, replace=replace, remedy="pass --replace or --append")
-    with processes(workers) as pool:
-        scanned = ranks.assembled(pool, list(pool.map(_scan, files, itertools.repeat(skip))))
+    with (threads if commits else processes)(workers) as pool:  # Icechunk does not survive a fork.
+        stored = None if staging else Contents.fetch(session, name)
+        scanned = [own.scan(skip) for own in commits]
+        scanned = scanned or _scan_all(pool, files, skip, dim, append, stored)
         if staging is None:
             with progress_bar(name, None, progress) as bar:
                 steps = appending.Append(session, name, pool, 2 * workers, check_files, bar.update)

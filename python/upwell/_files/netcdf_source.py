@@ -15,13 +15,14 @@ from numpy.typing import NDArray
 from upwell._blocks import Box, shape_of_box
 from upwell._catalog import join
 from upwell._files import classic, workers
+from upwell._files.finding import GRIB_SIGNATURE
 from upwell._files.source import Cells, Part, Source
 from upwell._schema import GroupSchema, Variable, text_dtype
 
 MAX_OPEN_FILES = 4
-# A bulletin's heading may come before a message of GRIB or BUFR.
+# A bulletin's heading may come before a message of BUFR.
 _OTHER_FORMATS = {
-    rb"(?!CDF|\x89HDF).*GRIB": "GRIB; convert it first, as with `cdo -f nc4 copy` or cfgrib",
+    GRIB_SIGNATURE: "GRIB, which can only be imported, under a name that does not end in .nc",
     rb"(?!CDF|\x89HDF).*BUFR": "BUFR; convert it first",
     rb"\x0e\x03\x13\x01": "HDF4; convert it first, as with h4tonccf",
     rb"II[*+]\0|MM\0[*+]": "TIFF; convert it first, as with gdal_translate",

@@ -1,9 +1,7 @@
 """Updates the branch `main` of an Icechunk repository, with one commit each time."""
 
 import asyncio
-import contextlib
 import tempfile
-from collections.abc import Iterator
 from concurrent.futures import Executor
 from dataclasses import replace
 from pathlib import Path
@@ -13,9 +11,9 @@ from zarr.buffer import default_buffer_prototype
 from zarr.storage import StorePath
 
 from upwell._extras import from_extra
-from upwell._files import zarr_target
+from upwell._files import repositories, zarr_target
+from upwell._files.repositories import BRANCH
 from upwell._mirror.copying import copy_cells, working_document
-from upwell._mirror.directory import Directory
 from upwell._mirror.ledger import Book, Ledger, Place
 from upwell._mirror.planning import Documents, Plan
 from upwell._session import Session
@@ -23,24 +21,9 @@ from upwell._session import Session
 with from_extra("icechunk"):
     import icechunk
 
-BRANCH = "main"
 VERSION_KEY = "upwell_version"  # In a commit's metadata. It has every change up to there.
 # A commit writes each manifest that it touches again, so one must not list all steps.
 MANIFEST_LENGTH_CHUNKS = 64
-
-
-def _storage(place: Place) -> Any:
-    if isinstance(place, Directory):
-        return icechunk.local_filesystem_storage(str(place))
-    return icechunk.s3_storage(
-        bucket=place.name,
-        prefix=place.prefix,
-        region=place.region,
-        endpoint_url=place.endpoint,
-        allow_http=True,
-        force_path_style=bool(place.endpoint),
-        from_env=True,
-    )
 
 
 def _create(place: Place) -> None:
@@ -50,7 +33,7 @@ def _create(place: Place) -> None:
     splits: Any = {icechunk.ManifestSplitCondition.AnyArray(): steps}
     manifest = icechunk.ManifestConfig(splitting=icechunk.ManifestSplittingConfig.from_dict(splits))
     with tempfile.TemporaryDirectory(prefix="upwell-") as folder:
-        storage = icechunk.local_filesystem_storage(folder)
+        storage = repositories.storage(folder)
         icechunk.Repository.create(storage, icechunk.RepositoryConfig(manifest=manifest))
         keys = (str(file.relative_to(folder)) for file in Path(folder).rglob("*") if file.is_file())
         for key in sorted(keys, key=lambda key: key.startswith(("refs/", "repo"))):
@@ -71,18 +54,7 @@ class IcechunkRepository:
     kind = "Icechunk"
 
     def __init__(self, place: Place) -> None:
-        icechunk.set_logs_filter("error")  # It warns of rival writers in any directory.
-        self._place = place
-
-    @contextlib.contextmanager
-    def _errors(self) -> Iterator[None]:
-        try:
-            yield
-        except (icechunk.IcechunkError, icechunk.ConflictError) as error:
-            raise OSError(f"cannot use {self._place}: {error}") from error
-
-    def opened(self) -> icechunk.Repository:
-        return icechunk.Repository.open(_storage(self._place))
+        self._place, self._address = place, str(place)
 
     def _checked_tip(self, repository: Any, known: str) -> str:
         """A run that was killed may have made one commit that the ledger lacks."""
@@ -96,16 +68,16 @@ class IcechunkRepository:
 
     def check(self, ledger: Ledger) -> None:
         if ledger.commit:
-            with self._errors():
-                self._checked_tip(self.opened(), ledger.commit)
+            with repositories.errors(self._address):
+                self._checked_tip(repositories.opened(self._address), ledger.commit)
 
     def update(self, session: Session, plan: Plan, book: Book, pool: Executor, window: int) -> int:
         assert plan.after.since
-        with self._errors():
-            if not icechunk.Repository.exists(_storage(self._place)):
+        with repositories.errors(self._address):
+            if not icechunk.Repository.exists(repositories.storage(self._address)):
                 book.store(plan.during.doubted(), finished=False)
                 _create(self._place)
-            repository = self.opened()
+            repository = repositories.opened(self._address)
             draft = repository.writable_session(BRANCH)
             tip = self._checked_tip(repository, plan.old.commit)
             book.store(replace(plan.during, commit=tip), finished=False)

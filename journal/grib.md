@@ -1,0 +1,20 @@
+# Importing GRIB and Icechunk
+
+Centres get their forcing as GRIB, and had to convert it first.
+
+| Option | Why not |
+| --- | --- |
+| Open each file with cfgrib, and join them as a series | A GFS file is dozens of cubes that clash in their names, and its first step lacks the sums. So the files form no series. |
+| Index the fields here, and let cfgrib describe them | Installing cfgrib adds a backend to xarray, which then loads ecCodes into every program that opens a dataset. |
+| **Index and describe them with ecCodes, in the import's own processes** | Chosen. |
+
+The result was compared with cfgrib 0.9.15 by `xarray.testing.assert_equal`, which covers dimensions and coordinates. All twelve files were equal: two real ones, and ecCodes' samples of
+regular, Gaussian, reduced, rotated and polar grids, in both editions and four packings. Spherical harmonics are refused, since they have no points. No whole file of GFS was at hand, so the
+rules for its names and sums are tested only on messages that the tests write.
+
+It differs from cfgrib on purpose in two ways. Of two messages for one field cfgrib takes the first, and here they must agree. Points that are stored by column are turned.
+
+ecCodes passes over a message whose first bytes are damaged, and that field would have been NaN in silence. So in edition 2 the bytes between messages are checked. Of 60 random bytes
+changed in headers, 16 were refused by the file's name. The others were imported, since GRIB has no checksum.
+
+An Icechunk repository is read as a Zarr store, at one commit. That import uses threads, since a process that has used Icechunk has threads which a fork would lose.

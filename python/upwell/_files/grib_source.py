@@ -1,0 +1,185 @@
+"""Sorts the fields of GRIB files into one dataset, with the names and dimensions of cfgrib."""
+
+import itertools
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
+from concurrent.futures import Executor
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell import _attributes
+from upwell._blocks import Box, shape_of_box
+from upwell._catalog import Contents
+from upwell._files import grib_messages
+from upwell._files.grib_messages import Field, Grid, Place
+from upwell._files.source import Cells, Part, Source
+from upwell._schema import GroupSchema, Variable
+
+_DATES = {"units": "seconds since 1970-01-01", "calendar": "proleptic_gregorian"}
+_ATTRS = {
+    "number": {"standard_name": "realization"},
+    "time": {"standard_name": "forecast_reference_time", **_DATES},
+    "step": {"standard_name": "forecast_period", "units": "seconds", "dtype": "timedelta64[s]"},
+    "valid_time": {"standard_name": "time", **_DATES},
+}
+
+
+@dataclass(frozen=True)
+class _Stack:
+    """Reads one variable. A field that no file has is NaN."""
+
+    places: dict[tuple[int, ...], Place]
+    rank: int  # Without the grid.
+
+    def __call__(self, box: Box) -> NDArray[Any]:
+        cells = np.full(shape_of_box(box), np.nan, np.float32)
+        for at in np.ndindex(cells.shape[: self.rank]):
+            index = tuple(span.start + n for span, n in zip(box, at, strict=False))
+            if place := self.places.get(index):
+                cells[at] = grib_messages.values(place)[box[self.rank :]]
+        return cells
+
+
+def _by_name(fields: Sequence[Field]) -> dict[str, list[Field]]:
+    """Kinds that share a name get, after it, whatever tells them apart."""
+    names = {field.kind: field.kind[0] for field in fields}
+    for part in (1, 2, 3):
+        counts = Counter(name for name, _ in {(name, kind[part]) for kind, name in names.items()})
+        for kind, name in names.items():
+            if counts[name] > 1 and kind[part] != "instant":
+                names[kind] = f"{name}_{kind[part]}"
+    found: dict[str, list[Field]] = {}
+    for field in fields:
+        found.setdefault(names[field.kind], []).append(field)
+    for name, own in list(found.items()):  # GFS has sums since the start beside shorter ones.
+        short = {(f.number, f.time, f.step, f.level) for f in own if f.start}
+        rest = [f for f in own if f.start or (f.number, f.time, f.step, f.level) not in short]
+        if len(rest) < len(own):
+            found[name], found[f"{name}_total"] = rest, [f for f in own if not f.start]
+    return found
+
+
+def _only_grid(pool: Executor, variables: Mapping[str, list[Field]]) -> Grid:
+    samples = {f.grid: (name, f.place) for name, own in variables.items() for f in own}
+    (name, place), *others = samples.values()
+    grid = pool.submit(grib_messages.grid_of, place).result()
+    for other, there in others:
+        theirs = pool.submit(grib_messages.grid_of, there).result().coordinates
+        if not all(np.array_equal(own[1], theirs[key][1]) for key, own in grid.coordinates.items()):
+            raise ValueError(
+                f"{name!r} of {place.file} and {other!r} of {there.file} have different grids; "
+                "import them apart, or use --skip"
+            )
+    return grid
+
+
+def _are_equal(first: Place, second: Place) -> bool:
+    return np.array_equal(grib_messages.values(first), grib_messages.values(second), equal_nan=True)
+
+
+class _Builder:
+    """All variables share their times, so that they form one run."""
+
+    def __init__(
+        self, pool: Executor, fields: Sequence[Field], grid: Grid, dim: str | None
+    ) -> None:
+        self._pool, self._grid, self._kept = pool, grid, dim
+        self._axes: dict[tuple[Any, ...], str] = {}
+        self.source = Source(fields[0].place.file)
+        self.source.schema.groups[""] = GroupSchema({"Conventions": "CF-1.7"})
+        keys = ["valid_time"] if dim == "valid_time" else ["time", "step"]
+        self._times = {key: sorted({getattr(field, key) for field in fields}) for key in keys}
+        dims = [d for key in keys for d in self._axis(key, self._times[key], _ATTRS[key])[1]]
+        if "step" in keys:
+            valid = np.add.outer(*self._times.values()).reshape([len(self._times[d]) for d in dims])
+            self._hold("valid_time", dims, valid, _ATTRS["valid_time"])
+        self.source.schema.unlimited += [dim] if dim else dims[:1]
+        for (name, own), way in zip(grid.coordinates.items(), ("north", "east"), strict=True):
+            self._hold(name, *own, {"standard_name": name, "units": f"degrees_{way}"})
+
+    def _hold(self, name: str, dims: Sequence[str], cells: NDArray[Any], attrs: Any) -> None:
+        self.source.schema.variables[name] = Variable(cells.shape, cells.dtype, (*dims,), {**attrs})
+        self.source.cells[name] = Cells(
+            [Part(cells.__getitem__, self.source.file, name, held=True)]
+        )
+
+    def _axis(self, stem: str, labels: list[Any], attrs: Any) -> tuple[str, list[str]]:
+        """The coordinate that has those labels, and its dimensions. One label needs none."""
+        count = sum(other == stem for other, *_ in self._axes)
+        name = self._axes.setdefault((stem, *labels), f"{stem}_{count + 1}" if count else stem)
+        dims = [name] if len(labels) > 1 or name == self._kept else []
+        own, *bottoms = np.reshape(labels, (len(labels), -1)).T
+        self._hold(name, dims, own.reshape([-1] * len(dims)), attrs)
+        if len(set(own)) < len(own):
+            self._hold(f"{name}_bottom", dims, bottoms[0], attrs)
+        return name, dims
+
+    def add(self, name: str, fields: list[Field], attrs: dict[str, Any], of_level: Any) -> None:
+        numbers = {field.number for field in fields}
+        if None in numbers and len(numbers) > 1:
+            file = next(field.place.file for field in fields if field.number is None)
+            raise ValueError(f"{name!r} has members, but none in {file}; import that apart")
+        labels: dict[str, list[Any]] = {"number": sorted(n for n in numbers if n is not None)}
+        labels |= self._times | {
+            "level": sorted(
+                {field.level for field in fields}, reverse=fields[0].kind[1] == "isobaricInhPa"
+            )
+        }
+        coordinates, sizes, indices = {"valid_time", *self._grid.coordinates}, {}, {}
+        for key, own in labels.items():
+            if own:
+                stem = fields[0].kind[1] if key == "level" else key
+                coordinate, dims = self._axis(stem, own, _ATTRS.get(key, of_level))
+                coordinates.add(coordinate)
+                if dims:
+                    sizes[coordinate], indices[key] = len(own), {v: at for at, v in enumerate(own)}
+        places: dict[tuple[int, ...], Place] = {}
+        for field in fields:
+            index = tuple(own[getattr(field, key)] for key, own in indices.items())
+            first = places.setdefault(index, field.place)
+            if (
+                first != field.place
+                and not self._pool.submit(_are_equal, first, field.place).result()
+            ):
+                raise ValueError(
+                    f"{first.file} and {field.place.file} have different values of {name!r} for "
+                    f"one member, time and level; leave a file out, or use --skip {name}"
+                )
+        stack, chunks = _Stack(places, len(sizes)), (*[1] * len(sizes), *self._grid.sizes.values())
+        sizes |= self._grid.sizes
+        attrs = attrs | {"coordinates": " ".join(sorted(coordinates))}
+        self.source.schema.variables[name] = Variable(
+            (*sizes.values(),), np.dtype(np.float32), (*sizes,), attrs, source_chunks=chunks
+        )
+        self.source.cells[name] = Cells([Part(stack, "the GRIB files", name)])
+
+
+def scan(pool: Executor, files: Sequence[str], skip: Collection[str], dim: str | None) -> Source:
+    """`dim` is that of the steps. It stays a dimension even if it has one label."""
+    if dim not in (None, *_ATTRS):
+        raise ValueError(f"GRIB files are joined along one of {[*_ATTRS]}, not {dim!r}")
+    named = _by_name([*itertools.chain(*pool.map(grib_messages.fields_in, files))])
+    variables = {n: own for n, own in named.items() if n not in skip and own[0].kind[0] not in skip}
+    if not variables:
+        raise ValueError(f"{files[0]} has no fields to import")
+    fields = [*itertools.chain(*variables.values())]
+    builder = _Builder(pool, fields, _only_grid(pool, variables), dim)
+    described = pool.map(grib_messages.attributes, [own[0].place for own in variables.values()])
+    for (name, own), attrs in zip(variables.items(), described, strict=True):
+        builder.add(name, own, *attrs)
+    return builder.source
+
+
+def check_same_kinds(source: Source, stored: Contents) -> None:
+    """A name tells kinds apart only within one import."""
+    for name in stored.arrays.keys() & source.cells.keys():
+        old = _attributes.decode(stored.arrays[name].spec.attributes)
+        for key in old.keys() & {"GRIB_typeOfLevel", "GRIB_stepType"}:
+            if (new := source.schema.variables[name].attrs.get(key)) != old[key]:
+                raise ValueError(
+                    f"{name!r} has the {key} {new} in {source.file}, but {old[key]} in "
+                    f"{stored.name!r}; import the old and new files together, with --replace"
+                )

@@ -1,0 +1,212 @@
+"""GRIB files become one dataset, or are refused by name."""
+
+import itertools
+import subprocess
+import sys
+from pathlib import Path
+
+import iris_sample_data
+import numpy as np
+import pytest
+import xarray as xr
+
+import upwell
+from upwell._files import workers
+
+SHAPE = (3, 4)
+GRID = {
+    "Ni": 4, "Nj": 3, "iDirectionIncrementInDegrees": 1, "jDirectionIncrementInDegrees": 1,
+    "latitudeOfFirstGridPointInDegrees": 2, "latitudeOfLastGridPointInDegrees": 0,
+    "longitudeOfFirstGridPointInDegrees": 10, "longitudeOfLastGridPointInDegrees": 13,
+    "dataDate": 20270106, "dataTime": 0, "bitsPerValue": 16,
+}  # fmt: skip
+ALOFT = {"typeOfLevel": "isobaricInhPa"}
+
+
+def _encode(fields):
+    import eccodes
+
+    messages = []
+    for cells, keys in fields:
+        handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
+        for key, value in (GRID | keys | {"bitmapPresent": 1, "missingValue": -1}).items():
+            eccodes.codes_set(handle, key, value)
+        eccodes.codes_set_values(handle, np.nan_to_num(cells, nan=-1).astype(float).ravel())
+        messages.append(eccodes.codes_get_message(handle))
+    return messages
+
+
+def encoded(*fields):
+    """In another process, since ecCodes loads its libraries for all later ones to find."""
+    with workers.processes(1) as pool:
+        return pool.submit(_encode, [(np.broadcast_to(c, SHAPE), k) for c, k in fields]).result()
+
+
+@pytest.fixture
+def write(tmp_path):
+    def write(name, *fields):
+        (tmp_path / name).write_bytes(b"".join(encoded(*fields)))
+        return tmp_path / name
+
+    return write
+
+
+@pytest.fixture
+def load(store, name):
+    def load(files, **options):
+        group = upwell.import_files(files, store, name, workers=1, **options)
+        return xr.load_dataset(group, decode_timedelta=True)
+
+    return load
+
+
+def hours(values):
+    return (values.values / np.timedelta64(1, "h")).tolist()
+
+
+def test_fields_in_any_order_make_a_cube(write, load):
+    random = np.random.default_rng(0)
+    cube = random.choice([np.nan, *range(9990, 10010)], (2, 2, 3, 2, *SHAPE))
+    cube[1, 0, 2, 1] = np.nan
+    fields = [
+        (
+            cube[number, day, step, level],
+            {"productDefinitionTemplateNumber": 1, "number": number, "day": 6 + day}
+            | {"step": 6 * step, **ALOFT, "level": [500, 850][level]},
+        )
+        for number, day, step, level in random.permutation([*np.ndindex(cube.shape[:4])]).tolist()
+        if (number, day, step, level) != (1, 0, 2, 1)
+    ]
+    data = load([write(f"part{n}", *fields[n::3]) for n in range(3)], chunks={"longitude": 3})
+    assert data.t.dims == ("number", "time", "step", "isobaricInhPa", "latitude", "longitude")
+    np.testing.assert_array_equal(data.t.sel(isobaricInhPa=[500, 850]), cube)
+    assert data.isobaricInhPa.values.tolist() == [850, 500]
+    assert (data.latitude.values.tolist(), data.longitude[-1], data.t.units) == ([2, 1, 0], 13, "K")
+    assert hours(data.valid_time - np.datetime64("2027-01-06")) == [[0, 6, 12], [24, 30, 36]]
+
+
+def test_kinds_that_share_a_name_are_kept_apart(write, load):
+    rain = {"productDefinitionTemplateNumber": 8, "shortName": "tp"}
+    layer = {"shortName": "r", "typeOfLevel": "heightAboveGroundLayer", "topLevel": 30}
+    kinds = [
+        {"step": 6},
+        {"step": 6, **ALOFT, "level": 500},
+        {
+            "productDefinitionTemplateNumber": 8,
+            "stepType": "max",
+            "stepRange": "0-6",
+            "parameterNumber": 250,
+        },
+        {"step": 6, "shortName": "2t"},
+        {"step": 6, "shortName": "10u"},
+        {"step": 6, "parameterNumber": 250},
+        *(rain | {"stepRange": span} for span in ("0-6", "6-12", "0-12")),
+        *(layer | {"step": 6, "bottomLevel": bottom} for bottom in (0, 10)),
+    ]
+    data = load(write("gfs", *enumerate(kinds), (0, kinds[0]))).isel(latitude=0, longitude=0)
+    found = {
+        name: own.fillna(-1).values.tolist() for name, own in data.items() if "step" in own.dims
+    }
+    assert found == {
+        "t_surface": [0, -1],
+        "t_isobaricInhPa": [1, -1],
+        "parameter_0_0_250_max": [2, -1],
+        "t2m": [3, -1],
+        "u10": [4, -1],
+        "parameter_0_0_250": [5, -1],
+        "tp": [6, 7],
+        "tp_total": [6, 8],
+        "r": [[9, 10], [-1, -1]],
+    }
+    assert (data.heightAboveGround, data.heightAboveGround_2) == (2, 10)
+    assert data.heightAboveGroundLayer_bottom.values.tolist() == [0, 10]
+
+
+def test_any_order_of_points_and_a_message_of_several_fields(tmp_path, load):
+    cells = np.arange(12.0).reshape(SHAPE)
+    snake = np.where(np.arange(3)[:, None] % 2, cells[:, ::-1], cells)
+    first, second, third = encoded(
+        (cells.T.reshape(SHAPE), {"jPointsAreConsecutive": 1}),
+        (snake + 1, {"alternativeRowScanning": 1, "stepUnits": "m", "step": 30}),
+        (cells + 2, {"step": 1}),
+    )
+    body = first[16:-4] + second[37:]  # Without the second's first two sections.
+    both = first[:8] + (16 + len(body)).to_bytes(8) + body
+    (tmp_path / "in").write_bytes(b"HTXA85 EGRR\r\n" + both + bytes(9) + third)
+    data = load(tmp_path / "in")
+    np.testing.assert_array_equal(data.t, [cells, cells + 1, cells + 2])
+    assert hours(data.step) == [0, 0.5, 1]
+
+
+def test_a_real_file_on_a_projection(load):
+    data = load(Path(iris_sample_data.path, "polar_stereo.grib2"))
+    (field,) = data.values()
+    assert field.dims == data.latitude.dims == ("y", "x")
+    # cfgrib 0.9.15 gives these.
+    found = [own[3, 5].item() for own in (field, data.latitude, data.longitude)]
+    assert found == pytest.approx([288.86148, 33.60502, 226.29712])
+
+
+@pytest.mark.parametrize("dim", ["step", "valid_time"])
+def test_files_are_appended_as_they_come(store, name, write, load, dim):
+    files = [write(f"f{step}", (step, {"step": step})) for step in range(3)]
+    with pytest.raises(ValueError, match="--dim"):
+        load(files[0], append=True)
+    load(files[0], append=True, dim=dim)
+    for file in files[1:]:
+        data = load(file, append=True)
+    assert data.t.dims[0] == dim
+    assert hours(data.valid_time - np.datetime64("2027-01-06")) == data.t[:, 0, 0].values.tolist()
+    assert store[name].latest() == 2
+    with pytest.raises(ValueError, match="overlap"):
+        load(files[2], append=True)
+    with pytest.raises(ValueError, match="has the GRIB_typeOfLevel tropopause"):
+        load(write("high", (0, {"step": 3, "typeOfLevel": "tropopause"})), append=True)
+
+
+@pytest.mark.parametrize(
+    ("keys", "message"),
+    [
+        ({}, r"first and .*second have different values of 't'"),
+        (
+            {
+                "step": 1,
+                "Ni": 3,
+                "Nj": 4,
+                "latitudeOfLastGridPointInDegrees": -1,
+                "longitudeOfLastGridPointInDegrees": 12,
+            },
+            r"first and .*second have different grids",
+        ),
+        ({"productDefinitionTemplateNumber": 1}, r"has members, but none in .*first"),
+    ],
+)
+def test_files_that_do_not_fit_are_named(write, load, keys, message):
+    with pytest.raises(ValueError, match=message):
+        load([write("first", (1, {})), write("second", (2, keys))])
+
+
+def test_no_field_is_lost_in_silence(tmp_path, load):
+    messages = encoded(*((step, {"step": step}) for step in range(3)))
+    whole, starts = b"".join(messages), [*itertools.accumulate(map(len, messages[:2]))]
+    cuts = np.random.default_rng(0).integers(4, len(messages[2]), 4)
+    spoiled = [whole[: starts[1] + cut] for cut in cuts]
+    spoiled += [whole[:at] + b"?" + whole[at + 1 :] for at in (*starts, starts[0] - 1)]
+    for data in spoiled:
+        (tmp_path / "in.grib2").write_bytes(data)
+        with pytest.raises(ValueError, match=r"cannot read the GRIB file .*in.grib2"):
+            load(tmp_path / "in.grib2")
+
+
+def test_the_command_takes_the_name_last(store, name, write):
+    files = [write(f"gfs.{step}.grib2", (step, {"step": step})) for step in range(2)]
+    words = [Path(sys.executable).with_name("upwell"), "import", "--cluster", store.address, *files]
+    assert "pass --name" in subprocess.run(words, capture_output=True, text=True).stderr
+    subprocess.run([*words, name], check=True)
+    assert store[name]["t"].shape == (2, *SHAPE)
+
+
+def test_it_is_not_joined_with_netcdf(write, load, tmp_path):
+    xr.Dataset({"a": 1}).to_netcdf(tmp_path / "a.nc")
+    with pytest.raises(ValueError, match=r"a\.nc is not GRIB"):
+        load([write("first", (1, {})), tmp_path / "a.nc"])
