@@ -20,7 +20,7 @@ from upwell._mirror.plain_zarr import PlainZarr
 from upwell._mirror.planning import Plan, kept_arrays
 from upwell._mirror.showing import Form, Showing
 from upwell._session import Session
-from upwell.errors import Error
+from upwell.errors import Error, NotFound
 
 if TYPE_CHECKING:
     from upwell._mirror.icechunk_repository import IcechunkRepository
@@ -90,7 +90,11 @@ class Mirror:
         now = _native.log_place(self._session.client)
         if self._ledger is None or now.version == self._quiet_at:
             return self._ledger is None
-        plan = self._plan(self._session, gather(self._session, self._name)[0], self._ledger, now)
+        root, _ = gather(self._session, self._name)
+        try:
+            plan = self._plan(self._session, root, self._ledger, now)
+        except NotFound:  # An array has gone since the listing.
+            return True
         if plan.is_empty():
             self._ledger, self._quiet_at = plan.after, now.version
         return not plan.is_empty()
