@@ -14,6 +14,7 @@
 #include "node/image/merger.h"
 #include "node/layout/layout_builder.h"
 #include "node/member/disk_probe.h"
+#include "node/member/log_finder.h"
 #include "node/member/log_witness.h"
 #include "node/member/membership.h"
 #include "node/member/old_nodes.h"
@@ -78,6 +79,8 @@ class Node {
   }
 
   Task<> Live(Future<bool> stop) {
+    tasks_.Spawn(witness_list_.Run());
+    if (world_.log_servers != nullptr) tasks_.Spawn(log_finder_.Run(*world_.log_servers));
     if (const Status opened = co_await Open(); !opened.ok()) co_return exit_.Set(opened);
     open_ = true;
     tasks_.Spawn(bookmark_.Run());
@@ -262,6 +265,7 @@ class Node {
   void OnWritten(const ChunkKey& chunk, const DirtyPiece& piece) {
     merger_.OnWritten(chunk, piece);
     tiers_.policy().OnWritten(piece.array().layout, chunk, Now());
+    guesses_.OnWritten(chunk);
   }
 
   NodeWorld world_;
@@ -310,7 +314,11 @@ class Node {
   Membership membership_{log_,       options_, world_.runtime, world_.disk, archive_,
                          world_.log, exit_,    replica_,       bookmark_,   follower_,
                          appender_,  notary_,  election_};
-  LogWitness witness_{log_, options_, caller_, follower_, bookmark_, membership_};
+  WitnessList witness_list_{log_, options_, world_.runtime, world_.disk,
+                            /*names_all=*/world_.log_servers != nullptr};
+  LogWitness witness_{log_, options_, caller_, follower_, bookmark_, witness_list_, membership_};
+  LogFinder log_finder_{log_,           world_.runtime, world_.disk, archive_,
+                        world_.archive, follower_,      bookmark_,   witness_list_};
   ShardMover mover_{log_, options_, counters_, appender_, election_, adaptive_};
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
@@ -365,7 +373,7 @@ class Node {
   ImageService image_service_{log_, tiers_, images_, prefetcher_};
   Spreader spreader_{log_, options_, caller_, tiers_.memory()};
   Copier copier_{log_, options_, counters_, caller_, tiers_, dirty_, images_, image_service_};
-  GuessService guesses_{log_, counters_, notary_, dirty_, image_service_};
+  GuessService guesses_{log_, counters_, notary_, dirty_, image_service_, tiers_};
   ReadService reads_{log_,       options_,        world_.runtime, counters_,      barriers_,
                      freshness_, tiers_.memory(), images_,        image_service_, spreader_,
                      copier_,    admission_,      guesses_};
