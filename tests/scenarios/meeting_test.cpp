@@ -11,6 +11,12 @@
 namespace upwell::sim {
 namespace {
 
+Task<Status> HandOver(Client& client, RankPart part) {
+  Transaction transaction;
+  transaction.share = std::move(part);
+  co_return (co_await Commit(client, transaction)).status();
+}
+
 class TwoJobs : public testing::Test {
  protected:
   // Gives the process's index.
@@ -58,12 +64,6 @@ class TwoJobs : public testing::Test {
     std::shared_ptr<RankRun> run;  // As the program's handle holds it.
   };
 
-  static Task<Status> HandOver(Client& client, RankPart part) {
-    Transaction transaction;
-    transaction.share = std::move(part);
-    co_return (co_await Commit(client, transaction)).status();
-  }
-
   std::deque<Process> processes_;
   static NodeOptions Options() {
     NodeOptions options = Scenario::Nodes(3);
@@ -98,6 +98,26 @@ TEST_F(OneJob, WritesThoughARankMissedTheAnswerToTheMeeting) {
   LaunchWhileDeaf(first, 1, 35s);
   RunFor(120s);
   EXPECT_EQ(WriteTogether(first, first + 1, 0), saved_);
+}
+
+// The committer still has the call that the rank has lost when that rank's part expires.
+TEST(ARankWithNoCells, IsNotTakenForTwoIfItWaitsPastTheWriteWindow) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.write_window = 2s;
+  Scenario scenario(options);
+  std::vector<Future<Status>> writes;
+  for (const int rank : {0, 1}) {
+    User& user = scenario.AddUser(fmt::format("rank{}", rank));
+    writes.push_back(
+        Scenario::Start(user, HandOver(*user.client, {.key = "key", .rank = rank, .ranks = 2})));
+    const std::uint64_t began = Raw(scenario.world.Run(scenario.testbed.client.RecentPosition()));
+    scenario.AwaitRecord([&](const pb::Record& record) {
+      return std::max(record.horizon(), record.write_horizon()) > began;
+    });
+    scenario.world.network().Reset("rank0");
+    scenario.world.RunFor(50ms);
+  }
+  for (const Future<Status>& write : writes) EXPECT_EQ(scenario.Await(write).message(), "");
 }
 
 TEST_F(TwoJobs, LeaveARunThatHasWrittenAlone) {

@@ -535,7 +535,11 @@ Task<Result<Version>> CommitShare(Client& client, const Transaction& transaction
   }
   if (failure.ok()) {
     MarkShare(share, IdOfWrite(share), *change);
-    auto outcome = co_await RunAttempts(client, *change, Goal::kCommit, in_doubt);
+    // The committer would take an empty part's second id for another process with this rank.
+    std::optional<WriteId> id;
+    if (change->message.parts().empty())
+      id = {client.runtime().Random(), client.runtime().Random()};
+    auto outcome = co_await RunAttempts(client, *change, Goal::kCommit, in_doubt, id);
     if (outcome.ok()) co_return outcome;
     failure = outcome.status();
   }

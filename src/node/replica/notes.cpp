@@ -84,9 +84,10 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
   while (lacking > 0 && under_way > 0) co_await answered.Wait();
   if (lacking <= 0) co_return trouble_ = {};
   if (heirs >= lacking) {
-    troubled_since_ = Now();  // It needs no operator.
+    troubled_since_ = MonotonicTime::min();  // No return of a node will end it sooner.
     co_return trouble_ = {Code::kUnavailable,
-                          "the notaries from before a reboot have not had time to fall silent"};
+                          "overwrites, drops, deletions and revocations wait a few seconds, until "
+                          "the notaries from before a reboot have surely fallen silent"};
   }
   if (trouble_.ok()) troubled_since_ = Now();
   std::ranges::sort(unheard);
