@@ -1,6 +1,7 @@
 #include "api/lane_pool.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,8 +19,6 @@
 namespace upwell {
 namespace {
 
-// Calls beyond these run on the I/O threads. Each lane holds a few sockets to each node.
-constexpr std::size_t kMaxLanes = 8;
 // Each core beyond the caller's gets two connections to move, since one is often waiting.
 constexpr int kStreamsPerCore = 2;
 constexpr int kMaxStreams = 16;
@@ -30,6 +29,17 @@ constexpr Duration kMaxTimeout = 24h * 365;
 
 constinit std::atomic<std::uint64_t> this_process = 0;
 constinit std::atomic<std::uint64_t> pools_made = 0;
+constinit std::atomic<std::size_t> pools_alive = 0;
+// Kept, since to ask the kernel would slow every call.
+constinit std::atomic<std::size_t> file_limit = 0;
+
+void LookAtFileLimit() {
+  if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) file_limit = files.rlim_cur;
+}
+
+SocketBudget BudgetOf(const ClusterView& view, std::size_t io_threads) {
+  return DivideFiles(file_limit, pools_alive, view.map()->up_nodes().size(), io_threads);
+}
 
 // Pids come round again, so the ancestry is mixed in.
 void NoteFork() { this_process = (this_process + getpid()) * 0x9e3779b97f4a7c15; }
@@ -72,13 +82,22 @@ Result<std::shared_ptr<LanePool>> LanePool::Open(const std::string& addresses,
 
   const Key key(seeds, credentials.token, credentials.tls != nullptr, timeout, options.io_threads,
                 options.priority);
-  return open_pools.With([&](Pools& pools) {
+  LookAtFileLimit();
+  std::vector<std::weak_ptr<LanePool>> others;
+  const std::shared_ptr<LanePool> opened = open_pools.With([&](Pools& pools) {
     std::erase_if(pools, [](const auto& pool) { return pool.second.expired(); });
     std::shared_ptr<LanePool> known = pools[key].lock();
     if (known != nullptr && known.get() != unfit && !known->recipe_.view->went_back()) return known;
+    for (const auto& [other_key, other] : pools) others.push_back(other);
     pools[key] = fresh;
+    fresh->counted_ = true;
+    ++pools_alive;
     return fresh;
   });
+  for (const std::weak_ptr<LanePool>& other : others) {
+    if (const auto pool = other.lock()) pool->ObeyBudget();
+  }
+  return opened;
 }
 
 LanePool::LanePool(LaneRecipe recipe, int io_threads)
@@ -98,34 +117,69 @@ auto LanePool::WithResources(Use use) {
 }
 
 LanePool::~LanePool() {
+  if (counted_) --pools_alive;
   WithResources([](Resources& /*own*/) {});
 }
 
 void LanePool::GiveBack::operator()(Lane* lane) const {
   if (lane->runtime().inherited()) return;
-  pool->WithResources([&](Resources& own) { own.idle.emplace_back(lane); });
+  const std::size_t most = pool->Budget().lanes;
+  std::vector<std::unique_ptr<Lane>> surplus;  // Destroyed outside the lock.
+  pool->WithResources([&](Resources& own) {
+    own.idle.emplace_back(lane);
+    for (std::unique_ptr<Lane>& idle : own.idle) {
+      if (idle->number() <= most) continue;
+      own.lanes.reset(idle->number());
+      surplus.push_back(std::move(idle));
+    }
+    std::erase(own.idle, nullptr);
+  });
+}
+
+SocketBudget LanePool::Budget() const { return BudgetOf(view(), io_threads_); }
+
+// Loops that nobody uses would keep the sockets that another pool now needs.
+void LanePool::ObeyBudget() {
+  auto [idle, threads] = WithResources(
+      [](Resources& own) { return std::pair(std::exchange(own.idle, {}), own.threads); });
+  for (std::unique_ptr<Lane>& lane : idle) {
+    const Loan loan(lane.release(), GiveBack{this});
+    const Scheduler::Enter enter(loan->runtime());
+    loan->client().caller().ObeyLimit();
+  }
+  for (const std::shared_ptr<IoThread>& thread : threads) {
+    if (thread != nullptr) thread->Post([](Client& client) { client.caller().ObeyLimit(); });
+  }
+}
+
+// Zero if the budget has no room for another lane.
+std::size_t LanePool::TakeLaneNumber() {
+  return WithResources([most = Budget().lanes](Resources& own) -> std::size_t {
+    for (std::size_t number = 1; number <= most; ++number) {
+      if (own.lanes.test(number)) continue;
+      own.lanes.set(number);
+      return number;
+    }
+    return 0;
+  });
 }
 
 LanePool::Loan LanePool::Borrow() {
-  std::size_t new_number = 0;
-  Lane* lane = WithResources([&](Resources& own) -> Lane* {
-    if (own.idle.empty()) {
-      if (own.lanes < kMaxLanes) new_number = ++own.lanes;
-      return nullptr;
-    }
+  Lane* lane = WithResources([](Resources& own) -> Lane* {
+    if (own.idle.empty()) return nullptr;
     // The oldest has the most connections. The one used last may only have met a burst of writes.
     const auto oldest = std::ranges::min_element(own.idle, {}, &Lane::number);
     Lane* borrowed = oldest->release();
     own.idle.erase(oldest);
     return borrowed;
   });
-  if (new_number != 0) {
+  if (const std::size_t new_number = lane == nullptr ? TakeLaneNumber() : 0; new_number != 0) {
     LaneRecipe recipe = RecipeHere();
     recipe.number = new_number;
     if (auto created = Lane::Create(recipe); created.ok()) {
       lane = created->release();
     } else {
-      WithResources([](Resources& own) { --own.lanes; });
+      WithResources([&](Resources& own) { own.lanes.reset(new_number); });
     }
     // A forked child renews the snapshots that it inherited. A failure is met again by their reads.
     if (!view().held_snapshots().empty()) std::ignore = Io(0);
@@ -158,6 +212,10 @@ LaneRecipe LanePool::RecipeHere() const {
   recipe.client.process = ThisProcess();
   recipe.client.max_streams =
       std::min(kStreamsPerCore * static_cast<int>(UsableCores() - 1) + 1, kMaxStreams);
+  recipe.client.max_connections = [view = recipe_.view, io_threads = io_threads_] {
+    LookAtFileLimit();
+    return BudgetOf(*view, io_threads).connections_each;
+  };
   std::array<char, HOST_NAME_MAX + 1> host{};
   gethostname(host.data(), HOST_NAME_MAX);
   recipe.client.name = fmt::format("{}:{}/{}", host.data(), getpid(), number_);

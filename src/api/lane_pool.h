@@ -2,11 +2,13 @@
 #pragma once
 
 #include <atomic>
+#include <bitset>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "api/lane.h"
+#include "api/socket_budget.h"
 #include "upwell/upwell.h"
 
 namespace upwell {
@@ -44,14 +46,14 @@ class LanePool {
   bool TakeFirstRead();
 
   // Spreads work over the I/O threads. The same number always gives the same thread.
-  std::size_t NextIoNumber() { return next_io_++; }
+  std::size_t NextIoNumber() { return next_io_++ % Budget().io_threads; }
   Result<std::shared_ptr<IoThread>> Io(std::size_t number);
 
  private:
   struct Resources {
     std::uint64_t process = ThisProcess();
     std::vector<std::unique_ptr<Lane>> idle;
-    std::size_t lanes = 0;
+    std::bitset<kMaxLanes + 1> lanes;  // The numbers that are taken.
     std::int64_t reads = 0;
     std::vector<std::shared_ptr<IoThread>> threads;
   };
@@ -59,10 +61,14 @@ class LanePool {
   template <typename Use>
   auto WithResources(Use use);
   LaneRecipe RecipeHere() const;
+  SocketBudget Budget() const;
+  void ObeyBudget();
+  std::size_t TakeLaneNumber();
 
   const LaneRecipe recipe_;
   const std::size_t io_threads_;
   const std::uint64_t number_;  // Tells it from the process's other pools.
+  bool counted_ = false;        // Among those that share the process's files.
   std::atomic<std::size_t> next_io_ = 0;
   Guarded<std::unique_ptr<Resources>> resources_{std::make_unique<Resources>()};
 };

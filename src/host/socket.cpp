@@ -4,15 +4,43 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <pthread.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <array>
+#include <atomic>
+#include <bit>
 #include <cerrno>
 #include <climits>
 
 #include "base/status.h"
 
 namespace upwell {
+namespace {
+
+// A bit for each descriptor that is a socket's. A child needs their places for its own. A process
+// with higher numbers than these has places to spare.
+constinit std::array<std::atomic<std::uint64_t>, 256> open_sockets{};
+
+void FlipOpen(int fd) {
+  if (fd >= 0 && fd / 64 < std::ssize(open_sockets))
+    open_sockets.at(fd / 64) ^= std::uint64_t{1} << (fd % 64);
+}
+
+void CloseParentsSockets() {
+  for (int first = 0; std::atomic<std::uint64_t> & word : open_sockets) {
+    for (std::uint64_t bits = word.exchange(0); bits != 0; bits &= bits - 1)
+      close(first + std::countr_zero(bits));
+    first += 64;
+  }
+}
+
+[[maybe_unused]] const int kClosesAtFork = pthread_atfork(nullptr, nullptr, CloseParentsSockets);
+
+}  // namespace
+
+Socket::Socket(Poller& poller, Fd fd) : poller_(poller), fd_(std::move(fd)) { FlipOpen(fd_.get()); }
 
 Result<std::unique_ptr<Socket>> Socket::Watch(Poller& poller, Fd fd) {
   auto socket = std::make_unique<Socket>(poller, std::move(fd));
@@ -21,6 +49,7 @@ Result<std::unique_ptr<Socket>> Socket::Watch(Poller& poller, Fd fd) {
 }
 
 Socket::~Socket() {
+  FlipOpen(fd());
   poller_.Forget(fd_);
   Shutdown();  // A forked child may hold a copy of the descriptor.
 }

@@ -34,11 +34,12 @@ class ByteStream {
   virtual Socket* socket() { return nullptr; }
 };
 
+// A forked child starts with all of them closed, and must neither use nor destroy one.
 class Socket final : public ByteStream {
  public:
   // `fd` is non-blocking, and connected, connecting or listening.
   static Result<std::unique_ptr<Socket>> Watch(Poller& poller, Fd fd);
-  Socket(Poller& poller, Fd fd) : poller_(poller), fd_(std::move(fd)) {}
+  Socket(Poller& poller, Fd fd);
   ~Socket() override;
 
   Result<std::size_t> Read(std::span<std::byte> buffer) override;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 #include <utility>
 
 #include "rpc/link.h"
@@ -21,9 +22,14 @@ struct Stream {
 
   Link link;
   int large_calls = 0;
+  std::uint64_t last_use = 0;  // Counted over all of the caller's streams.
 };
 
 using Streams = std::vector<std::shared_ptr<Stream>>;
+using Channels = std::array<Streams, kChannelCount>;
+
+// Each call holds its stream.
+bool IsIdle(const std::shared_ptr<Stream>& stream) { return stream.use_count() == 1; }
 
 }  // namespace
 
@@ -33,19 +39,76 @@ struct Caller::State {
     Streams& streams = channels[address].at(static_cast<std::size_t>(channel));
     // What broke one has probably broken the rest, and each would cost a call to find that out.
     if (!std::ranges::all_of(streams, [](const auto& stream) { return stream->link.Usable(); })) {
-      streams.clear();
+      Clear(streams);
     }
-    if (streams.empty()) streams.push_back(std::make_shared<Stream>(runtime, address, options));
+    if (streams.empty() && !(IsAtLimit() && TakeFromOtherChannel(address, streams)))
+      Dial(address, streams);
+    streams.front()->last_use = ++uses;
     return streams;
   }
 
   std::shared_ptr<Stream> ChooseForLargeCall(const std::string& address, Streams& streams) {
-    const auto idlest = std::ranges::min_element(streams, {}, &Stream::large_calls);
-    if ((*idlest)->large_calls == 0 || busy_streams >= options.max_streams ||
-        streams.size() == kMaxStreamsPerChannel) {
-      return *idlest;
+    std::shared_ptr<Stream> chosen = *std::ranges::min_element(streams, {}, &Stream::large_calls);
+    if (chosen->large_calls > 0 && busy_streams < options.max_streams &&
+        streams.size() < kMaxStreamsPerChannel && !IsAtLimit()) {
+      Dial(address, streams);
+      chosen = streams.back();
     }
-    return streams.emplace_back(std::make_shared<Stream>(runtime, address, options));
+    chosen->last_use = ++uses;
+    return chosen;
+  }
+
+  bool IsAtLimit() {
+    if (options.max_connections) limit = options.max_connections();
+    return kept >= limit;
+  }
+
+  void Dial(const std::string& address, Streams& streams) {
+    CloseIdle(limit - 1);
+    streams.push_back(std::make_shared<Stream>(runtime, address, options));
+    ++kept;
+  }
+
+  void Clear(Streams& streams) {
+    kept -= streams.size();
+    streams.clear();
+  }
+
+  // One that owes an answer may still have a cancelled call's cells to send.
+  bool TakeFromOtherChannel(const std::string& address, Streams& streams) {
+    for (Streams& other : channels.at(address)) {
+      const auto free = std::ranges::find_if(other, [](const auto& stream) {
+        return IsIdle(stream) && stream->link.open() && !stream->link.owes_answer();
+      });
+      if (free == other.end()) continue;
+      streams.push_back(std::move(*free));
+      other.erase(free);
+      return true;
+    }
+    return false;
+  }
+
+  // A node's only connection goes last. Otherwise calls that visit all nodes in turn would each
+  // close the connection that the next one needs.
+  void CloseIdle(std::size_t keep) {
+    for (; kept > keep; --kept) {
+      std::optional<std::tuple<bool, bool, std::uint64_t>> least_worth;
+      std::pair<Streams*, Streams::iterator> victim;
+      for (auto& [address, all] : channels) {
+        std::size_t count = 0;
+        for (const Streams& streams : all) count += streams.size();
+        for (Streams& streams : all) {
+          for (auto stream = streams.begin(); stream != streams.end(); ++stream) {
+            const std::tuple worth((*stream)->link.open(), count == 1, (*stream)->last_use);
+            if (!IsIdle(*stream) || (least_worth && *least_worth < worth)) continue;
+            least_worth = worth;
+            victim = {&streams, stream};
+          }
+        }
+      }
+      if (!least_worth) return;
+      victim.first->erase(victim.second);
+    }
   }
 
   template <typename Visit>
@@ -60,7 +123,10 @@ struct Caller::State {
 
   Runtime& runtime;
   CallerOptions options;
-  absl::btree_map<std::string, std::array<Streams, kChannelCount>> channels;
+  absl::btree_map<std::string, Channels> channels;
+  std::size_t kept = 0;  // The streams in `channels`.
+  std::size_t limit = SIZE_MAX;
+  std::uint64_t uses = 0;
   int busy_streams = 0;  // Those with large calls.
 };
 
@@ -81,6 +147,7 @@ Task<Result<Reply<std::string>>> Caller::CallRaw(std::string address, std::uint1
   if (large && stream->large_calls++ == 0) ++state_->busy_streams;
   const absl::Cleanup ended = [&] {
     if (large && --stream->large_calls == 0) --state_->busy_streams;
+    state_->CloseIdle(state_->limit);
   };
   co_return co_await stream->link.Call(method, std::move(request), std::move(cells), deadline,
                                        sent);
@@ -111,7 +178,11 @@ MonotonicTime Caller::HeardAt(const std::string& address) const {
 }
 
 void Caller::HangUp(const std::string& address, Channel channel) {
-  state_->channels[address].at(static_cast<std::size_t>(channel)).clear();
+  state_->Clear(state_->channels[address].at(static_cast<std::size_t>(channel)));
+}
+
+void Caller::ObeyLimit() {
+  if (state_->IsAtLimit()) state_->CloseIdle(state_->limit);
 }
 
 void Caller::TellRaw(const std::string& address, std::uint16_t method, Channel channel,

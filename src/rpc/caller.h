@@ -54,6 +54,8 @@ class Caller {
   MonotonicTime HeardAt(const std::string& address) const;
   // Closes that channel's connections, once their calls have ended.
   void HangUp(const std::string& address, Channel channel);
+  // Closes idle connections down to `max_connections`. Call when that has fallen.
+  void ObeyLimit();
 
   // Sends without waiting, and gets no answer. Dropped if the connection is down or backed up.
   template <typename M>

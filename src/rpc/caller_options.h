@@ -23,6 +23,9 @@ struct CallerOptions {
   std::int64_t large_call_bytes = 0;
   // Asked at each new connection, which a node of another cluster then refuses. May be empty.
   std::function<ClusterIdentity()> cluster = nullptr;
+  // How many connections to keep, asked before each new one. At that limit channels share idle
+  // connections, and the least used are closed. No call waits for room. Empty: no limit.
+  std::function<std::size_t()> max_connections = nullptr;
 };
 
 }  // namespace upwell

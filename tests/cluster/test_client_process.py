@@ -37,6 +37,45 @@ def test_many_threads_and_handles_share_a_few_sockets(cluster):
     np.testing.assert_array_equal(handles[0][:, 0], np.arange(threads))
 
 
+FEW_FILES = """
+import os, resource, sys
+from concurrent.futures import ThreadPoolExecutor
+import upwell
+
+resource.setrlimit(resource.RLIMIT_NOFILE, (160, 160))
+
+def work(array, row):
+    for value in range(row, row + 12):
+        array[row] = value
+        assert (array[row] == value).all()
+        open(os.devnull).close()
+
+def use(array):
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(work, [array] * 8, range(8)))
+
+arrays = []
+for timeout in (60, 61):  # Each gets connections of its own.
+    arrays.append(upwell.connect(sys.argv[1], timeout=timeout)["a"])
+    use(arrays[-1])
+if (child := os.fork()) == 0:
+    assert len(os.listdir("/proc/self/fd")) < 50
+    use(arrays[0])
+    os._exit(0)
+assert os.waitpid(child, 0)[1] == 0
+"""
+
+
+def test_threads_and_forks_keep_within_the_limit_on_open_files(make_cluster):
+    cluster = make_cluster(nodes=12)
+    cluster.connect().create_array(
+        "a", (8, 1024), "int32", dims=("row", "x"), chunks=(1, 8), partition=("x",)
+    )
+    command = [sys.executable, "-c", FEW_FILES, cluster.address]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert done.returncode == 0, done.stderr
+
+
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_a_child_forked_amid_calls_uses_the_same_handles(cluster):
     array = cluster.connect().create_array("a", shape=(64, 64), chunks=(4, 16), dtype="int32")

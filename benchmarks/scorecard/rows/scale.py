@@ -91,7 +91,8 @@ class Model:
         done_at = 0.0
         for step in itertools.count(1):
             boxes = [cells(step, rank * TILE) for rank in ranks]
-            writing = write([(box, values(SHAPE, box)) for box in boxes])
+            whole = values(SHAPE, cells(step, 0, SHAPE[1]))
+            writing = write([(box, whole[:, box[1]]) for box in boxes])
             yield {"at": done_at}
             self.gates[process].wait()
             asyncio.run(writing)
@@ -155,13 +156,16 @@ def grow(nodes: int, trial: Trial) -> Results:
 
     def job(number: int) -> Iterator[Json]:
         array, random = upwell.connect().open("ocean"), np.random.default_rng([trial.seed, number])
+        expected = values(SHAPE, cells(1, 0, SHAPE[1]))
         check(array, cells(1, 0))
         yield {}
         longest_s = 0.0
         while not stop.wait(random.uniform(0.05, 0.15)):
-            began = time.perf_counter()
-            check(array, cells(1, int(random.integers(model.ranks)) * TILE))
+            box, began = cells(1, int(random.integers(model.ranks)) * TILE), time.perf_counter()
+            tile = np.asarray(array[box])
             longest_s = max(longest_s, time.perf_counter() - began)
+            if tile.tobytes() != expected[:, box[1]].tobytes():
+                raise AssertionError(f"{box} has wrong cells")
         yield {"s": longest_s}
 
     newcomers = [f"n{number}" for number in range(nodes, nodes + nodes // 4)]

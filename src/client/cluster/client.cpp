@@ -60,7 +60,8 @@ Client::Client(Runtime& runtime, std::shared_ptr<ClusterView> view, ClientOption
                         .patience = options_.timeout,
                         .max_streams = options_.max_streams,
                         .large_call_bytes = options_.large_call_bytes(),
-                        .cluster = [this] { return view_->map()->identity(); }}),
+                        .cluster = [this] { return view_->map()->identity(); },
+                        .max_connections = options_.max_connections}),
       staging_room_(kStagingMessages * options_.message_bytes) {}
 
 Task<Status> Client::Connect() {

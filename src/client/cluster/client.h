@@ -33,6 +33,7 @@ struct ClientOptions {
   std::optional<std::string> job = {};
   Priority priority = Priority::kNormal;
   int max_streams = 1;  // See `CallerOptions`. One also says that there is only one core.
+  std::function<std::size_t()> max_connections = nullptr;  // See `CallerOptions`.
 
   // A call of this size is worth a connection to itself, and a trip to another thread.
   std::int64_t large_call_bytes() const { return message_bytes / 4; }
