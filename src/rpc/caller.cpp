@@ -161,9 +161,10 @@ Task<> Caller::Connect(std::string address, Channel channel, MonotonicTime deadl
 Caller::Standing Caller::StandingWith(const std::string& address) const {
   Standing standing;
   state_->ForEachLink(address, [&](Channel channel, const Link& link) {
+    if (link.reached() && !standing.reached) standing.nearest = channel;
     standing.reached |= link.reached();
     if (standing.open || !link.open()) return;
-    standing.open = channel;
+    standing.open = standing.nearest = channel;
     standing.owes_answer = link.owes_answer();
   });
   return standing;

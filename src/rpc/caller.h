@@ -48,6 +48,8 @@ class Caller {
     bool reached = false;         // Its machine has taken one.
     std::optional<Channel> open;  // The most urgent channel that needs no handshake.
     bool owes_answer = false;     // That has been silent since a call that was given up.
+    // For a question that any channel may carry: that one, or else one whose handshake has begun.
+    Channel nearest = Channel::kControl;
   };
   Standing StandingWith(const std::string& address) const;
   // When a byte last came from it, whether or not this thread has had time to read that.

@@ -228,7 +228,7 @@ Task<Status> Client::AskForMap(std::string address, std::uint64_t known_version,
   pb::MapRequest request;
   request.set_known_version(known_version);
   request.set_wait_ms(hold / 1ms);
-  const Channel channel = caller_.StandingWith(address).open.value_or(Channel::kControl);
+  const Channel channel = caller_.StandingWith(address).nearest;
   const Version seen = view_->catalog_position();
   UPWELL_CO_LET(
       reply, co_await caller_.Call<MapMethod>(address, request, deadline, {}, nullptr, 0, channel));
@@ -361,8 +361,7 @@ void Client::Complain(const ClusterMap::Node& silent) {
   pb::Complaint complaint;
   complaint.set_member(silent.member());
   const std::string& listener = others.front();
-  caller_.Tell<ComplainMethod>(listener, complaint,
-                               caller_.StandingWith(listener).open.value_or(Channel::kControl));
+  caller_.Tell<ComplainMethod>(listener, complaint, caller_.StandingWith(listener).nearest);
 }
 
 // The question goes by a connection that is open already, so any byte that arrives shows that it is
