@@ -48,7 +48,7 @@ bool HasCells(const pb::ReadResponse& response) {
 Task<bool> WaitsForLog(Client& client, std::string address, Duration silence) {
   pb::MapRequest request;
   request.set_known_version(Raw(kLatest));
-  const Channel channel = client.caller().StandingWith(address).open.value_or(Channel::kControl);
+  const Channel channel = client.caller().StandingWith(address).nearest;
   const auto reply = co_await client.caller().Call<MapMethod>(address, request, Now() + silence, {},
                                                               nullptr, 0, channel);
   co_return reply.ok() && Duration(reply->message.barrier_wait_ns()) >= silence / 2;

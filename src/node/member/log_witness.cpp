@@ -31,11 +31,7 @@ Task<Status> LogWitness::Await(std::function<Status()> listen) {
   const Duration timeout = options_.failure_timeout;
   MonotonicTime warn_at = Now() + kQuietTimeouts * timeout;
   Scope asking;
-  if (!trusted_.ready()) {
-    for (const NodeId node : Witnesses(state)) {
-      if (node != Own()) asking.Spawn(Ask(node));
-    }
-  }
+  if (!trusted_.ready()) asking.Spawn(canvass_.Run(Witnesses(state), Own()));
   // Only a node that runs makes the log grow.
   while (state.last_batch == batch && !HasHeardEnough() &&
          !co_await trusted_.Wait(Now() + timeout / kRoundsPerTimeout)) {
@@ -69,6 +65,7 @@ Answered<WitnessMethod> LogWitness::Testify(const pb::Empty& /*request*/) {
   answer.message.set_node(Raw(Own()));
   answer.message.set_runs(trusted_.ready());
   answer.message.set_is_sure(bookmark_.IsSure());
+  canvass_.PassOn(answer.message);
   co_return answer;
 }
 
@@ -83,22 +80,6 @@ NodeId LogWitness::Own() const {
 
 bool LogWitness::HasMoved() const {
   return log_.state().nodes.contains(Own()) && log_.state().AddressOf(Own()) != options_.address;
-}
-
-Task<> LogWitness::Ask(NodeId node) {
-  const LogState& state = log_.state();
-  const std::string address = state.AddressOf(node);
-  const Duration timeout = options_.failure_timeout;
-  for (;; co_await Sleep(timeout / kRoundsPerTimeout)) {
-    const auto reply = co_await caller_.Call<WitnessMethod>(address, {}, Now() + timeout);
-    if (!reply.ok()) continue;
-    const pb::WitnessResponse& word = reply->message;
-    if (word.cluster_id() != state.found.cluster_id() || word.life() != state.found.life())
-      continue;
-    // It speaks for its own disk, whoever had its address before.
-    heard_[NodeId{word.node()}] = word.is_sure();
-    if (word.runs()) trusted_.Set(true);
-  }
 }
 
 std::set<NodeId> LogWitness::Unheard() const {

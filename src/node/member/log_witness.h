@@ -6,7 +6,7 @@
 #include <set>
 
 #include "node/common/options.h"
-#include "node/member/log_witness.pb.h"
+#include "node/member/canvass.h"
 #include "node/member/membership.h"
 #include "node/replica/follower.h"
 #include "node/replica/log_bookmark.h"
@@ -14,8 +14,6 @@
 #include "wire/peer_methods.h"
 
 namespace upwell {
-
-using WitnessMethod = PeerMethod<116, pb::Empty, pb::WitnessResponse>;
 
 // A commit is acknowledged once two machines have its bookmark. So a log has every such commit if
 // all machines but one have checked it against theirs. A disk that is empty or a copy proves
@@ -26,10 +24,10 @@ class LogWitness {
              const LogBookmark& bookmark, Membership& membership)
       : log_(log),
         options_(options),
-        caller_(caller),
         follower_(follower),
         bookmark_(bookmark),
-        membership_(membership) {}
+        membership_(membership),
+        canvass_(log, options, caller, heard_, trusted_) {}
 
   // Returns once enough witnesses are heard, or a node runs that has heard them. Calls `listen`
   // before it waits, since they may be waiting too. Requires that the bookmark's check passed.
@@ -40,18 +38,17 @@ class LogWitness {
  private:
   NodeId Own() const;
   bool HasMoved() const;
-  Task<> Ask(NodeId node);
   std::set<NodeId> Unheard() const;
   bool HasHeardEnough() const;
 
   const LogView& log_;
   const NodeOptions& options_;
-  Caller& caller_;
   Follower& follower_;
   const LogBookmark& bookmark_;
   Membership& membership_;
   std::map<NodeId, bool> heard_;  // Whether each is sure.
   Future<bool> trusted_;
+  Canvass canvass_;
 };
 
 }  // namespace upwell
