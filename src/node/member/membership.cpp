@@ -15,6 +15,8 @@ constexpr int kHandOverTimeouts = 20;
 constexpr int kArchiveCheckTimeouts = 2;
 // That were stored but never logged. An archive in use keeps twice as many.
 constexpr std::size_t kMaxStrayPulses = 4;
+// About as long as etcd takes for an append.
+constexpr Duration kBypassGapPerNode = 10ms;
 
 bool MayPass(const Status& status) {
   return status.code() == Code::kUnavailable || status.code() == Code::kWrongNode ||
@@ -231,7 +233,22 @@ Task<> Membership::Register() {
   const bool on_its_own = log_.self() == MemberId{} || election_.IsAbandoned();
   if (on_its_own || log_.state().nodes.at(id_).quarantine.empty())
     records.push_back(Registration());
-  co_await Log(std::move(records), on_its_own || Sabotaged("rejoin-past-committer"));
+  co_await Log(std::move(records),
+               (on_its_own && TakeTurnToBypass()) || Sabotaged("rejoin-past-committer"));
+}
+
+// Of the nodes that append at once, one succeeds, and a new committer must win that race too. So
+// those of a large cluster take turns, and most then register together through the committer.
+bool Membership::TakeTurnToBypass() {
+  const LogState& state = log_.state();
+  const std::int64_t nodes =
+      std::max<std::int64_t>(state.found.founders(), std::ssize(state.nodes));
+  if (nodes <= options_.limits.relay_group_nodes) return true;
+  if (!bypass_at_)
+    bypass_at_ = Now() + Duration(runtime_.Random() % (2 * kBypassGapPerNode * nodes).count());
+  if (Now() < *bypass_at_) return false;
+  bypass_at_.reset();
+  return true;
 }
 
 pb::Record Membership::Registration() const {

@@ -49,6 +49,7 @@ class Membership {
   Task<> CheckLogOnceArchiveAnswers();
   Task<Status> Found(bool directory_is_used);
   Task<> Register();
+  bool TakeTurnToBypass();
   pb::Record Registration() const;
   Task<> HandOver();
   // Through the committer, or if that fails and it `may_bypass` it, straight to the log.
@@ -74,6 +75,7 @@ class Membership {
   Signal log_in_doubt_;
   NodeId id_{};  // Known once it has registered.
   std::uint64_t nonce_ = 0;
+  std::optional<MonotonicTime> bypass_at_;
 };
 
 }  // namespace upwell

@@ -25,6 +25,9 @@ constexpr double kFullLinkBytesPerS = 40e6;
 // A loop that wants less of a core than this is not late for being busy.
 constexpr double kEasyLoopShare = 0.15;
 constexpr std::size_t kMaxComplaints = 16'384;
+// Each change of members gives every node other subjects, and so costs it handshakes. While
+// hundreds join, nodes keep their subjects for this long for each member.
+constexpr Duration kTurnGapPerMember = 8ms;
 
 }  // namespace
 
@@ -67,6 +70,9 @@ Task<> Observer::Run() {
 // are neighbours, so they do not observe each other, and no two of them observe one node.
 void Observer::ChooseSubjects() {
   const LogState& state = log_.state();
+  if (chosen_for_ == state.map_version) return;
+  const bool turns = Now() >= next_turn_;
+  if (turns) chosen_for_ = state.map_version;
   std::vector<std::pair<std::string_view, NodeId>> nodes;
   std::size_t members = 0;
   for (const auto& [id, node] : state.nodes) {
@@ -87,14 +93,16 @@ void Observer::ChooseSubjects() {
     const auto observes = [&](std::size_t quarters) {
       return (places.at(id) + members * quarters / 4) % members == *own_place;
     };
-    const bool chosen = own_place && places.contains(id) &&
-                        (state.InGoodStanding(node.member) || !node.quarantine.empty()) &&
-                        (observes(1) || observes(2) || observes(3));
+    const bool chosen =
+        own_place && places.contains(id) &&
+        (state.InGoodStanding(node.member) || !node.quarantine.empty()) &&
+        (turns ? observes(1) || observes(2) || observes(3) : subjects_.contains(id));
     // Its new observers had no connection to it, so they cannot tell that it has crashed.
     if (state.InGoodStanding(node.member) && SawCrashOf(node.member)) continue;
     if (subjects_.contains(id) && (!chosen || subjects_.at(id).member != node.member))
       subjects_.erase(id);
     if (!chosen || subjects_.contains(id)) continue;
+    if (turns) next_turn_ = Now() + kTurnGapPerMember * static_cast<int>(members);
     Subject& subject = subjects_[id];
     subject.member = node.member;
     subject.watching.Spawn(AwaitCrash(state.AddressOf(id), subject));
@@ -269,9 +277,11 @@ bool Observer::IsOnTrial() {
       before != self_ && before != spared_trial_) {
     trial_ends_ = Now() + 2 * options_.failure_timeout;
   }
-  for (const auto& [id, node] : log_.state().nodes) {
-    if (node.member == self_ && !node.quarantine.empty()) spared_trial_ = self_;
-  }
+  const auto holds_self = [this](const auto& node) {
+    return node.second.member == self_ && !node.second.quarantine.empty();
+  };
+  if (!log_.InGoodStanding() && std::ranges::any_of(log_.state().nodes, holds_self))
+    spared_trial_ = self_;
   return Now() < trial_ends_;
 }
 

@@ -73,6 +73,8 @@ class Observer {
   const Usage& usage_;
   const AdaptiveTimeout& adaptive_;
   std::map<NodeId, Subject> subjects_;
+  Version chosen_for_{};                            // The version of the map.
+  MonotonicTime next_turn_ = MonotonicTime::min();  // Of the ring.
   std::map<std::pair<MemberId, std::uint32_t>, MonotonicTime> complaints_;  // And by which client.
   Signal found_;
   bool has_news_ = false;

@@ -1,7 +1,5 @@
 #include "node/repair/seat_history.h"
 
-#include <set>
-
 namespace upwell {
 
 void SeatHistory::OnRecord(const AppliedRecord& applied) {
@@ -9,8 +7,12 @@ void SeatHistory::OnRecord(const AppliedRecord& applied) {
   const bool first = shards_.size() != log_.state().shards.size();
   shards_.resize(log_.state().shards.size());
   if (first) known_from_ = log_.state().version;
-  if (first || record.has_gone()) {
+  if (first) {
     for (const ShardId shard : log_.AllShards()) Update(shard);
+  } else if (record.has_gone() && applied.outcome.status.ok()) {
+    if (const auto seats = ever_seated_.extract(MemberId{record.gone()})) {
+      for (const ShardId shard : seats.mapped()) Update(shard);
+    }
   } else if (record.has_move() && applied.outcome.status.ok()) {
     Update(ShardId{record.move().shard()});
   }
@@ -22,6 +24,7 @@ void SeatHistory::Update(ShardId shard) {
   std::map<MemberId, Tenure>& tenures = shards_[Raw(shard)];
   for (const Seat& seat : entry.write_set) {
     tenures.try_emplace(seat.member, Tenure{seat.node, now}).first->second.left = kLatest;
+    ever_seated_[seat.member].insert(shard);
   }
   for (auto& [member, tenure] : tenures) {
     if (entry.SeatOf(member) == nullptr) tenure.left = std::min(tenure.left, now);

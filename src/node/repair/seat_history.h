@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "node/replica/log_view.h"
@@ -31,6 +32,7 @@ class SeatHistory {
   const LogView& log_;
   Version known_from_{};  // The log before it had been trimmed when this node started.
   std::vector<std::map<MemberId, Tenure>> shards_;
+  std::map<MemberId, std::set<ShardId>> ever_seated_;  // Of the members that are not gone.
 };
 
 }  // namespace upwell

@@ -12,7 +12,10 @@ constexpr std::int64_t kMaxBatchBytes = 1280 * kKiB;
 Task<Result<bool>> SimLogStore::Append(std::uint64_t number, std::string batch) {
   UPWELL_CHECK(std::ssize(batch) <= kMaxBatchBytes, "a batch of {} bytes", batch.size());
   return Call([this, number, batch]() -> Result<bool> {
-    if (number != last_batch() + 1) return false;
+    if (number != last_batch() + 1) {
+      ++lost_appends;
+      return false;
+    }
     batches_.push_back({batch, now()});
     if (on_append) on_append(batch);
     return true;
@@ -32,6 +35,7 @@ Task<Result<std::vector<std::string>>> SimLogStore::Read(std::uint64_t first) {
     for (std::size_t i = first - last_trimmed() - 1; i < batches_.size(); ++i) {
       if (found.size() == max_batches_per_read || batches_[i].appended_at > visible_until) break;
       found.push_back(batches_[i].bytes);
+      sent_bytes += std::ssize(found.back());
     }
     return found;
   });
@@ -53,7 +57,10 @@ Task<Status> SimLogStore::Trim(LogSnapshot snapshot) {
 }
 
 Task<Result<LogSnapshot>> SimLogStore::ReadSnapshot() {
-  return Call([this]() -> Result<LogSnapshot> { return snapshot_; });
+  return Call([this]() -> Result<LogSnapshot> {
+    sent_bytes += std::ssize(snapshot_.state);
+    return snapshot_;
+  });
 }
 
 SimLogStore::Contents SimLogStore::Restore(Contents contents) {

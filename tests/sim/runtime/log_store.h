@@ -46,7 +46,9 @@ class SimLogStore final : public LogStore, public Service {
   // Tests may change these at any time.
   DurationRange read_lag{};
   std::size_t max_batches_per_read = 64;
-  std::int64_t barriers = 0;  // That were asked for.
+  std::int64_t barriers = 0;      // That were asked for.
+  std::int64_t lost_appends = 0;  // To a batch that came first.
+  std::int64_t sent_bytes = 0;    // Of batches and snapshots.
   std::int64_t leader_moves_asked = 0;
   std::function<void(const std::string& batch)> on_append;  // Called from outside every task.
 

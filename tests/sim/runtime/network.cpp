@@ -253,7 +253,8 @@ class SimNetwork::Port final : public Listener {
     auto link = std::make_shared<Link>(network_.world_);
     link->streams[0].sender = &caller;
     link->streams[1].sender = &process_;
-    std::erase_if(network_.links_, [](const auto& old) { return old.expired(); });
+    if (network_.links_.size() == network_.links_.capacity())
+      std::erase_if(network_.links_, [](const auto& old) { return old.expired(); });
     network_.links_.push_back(link);
     backlog_.push_back(std::make_unique<Endpoint>(link, 1));
     arrived_.NotifyAll();
