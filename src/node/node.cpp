@@ -182,7 +182,7 @@ class Node {
     Route<AdminMethod>(admin_, &AdminService::Admin);
     Route<NoteMethod>(notary_, &Notary::Note);
     Route<FollowMethod>(relay_, &Relay::Follow);
-    Route<BookmarkMethod>(bookmark_, &LogBookmark::Note);
+    Route<BookmarkMethod>(*this, &Node::NoteBookmark);
     Route<WitnessMethod>(witness_, &LogWitness::Testify);
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
     Route<ListBlocksMethod>(mirror_, &Mirror::List);
@@ -215,6 +215,11 @@ class Node {
     Route<StageMethod>(stages_, &StageService::Stage);
     Route<ForwardedStageMethod>(stages_, &StageService::StageForwarded);
     Route<ForwardedCommitMethod>(commits_, &CommitService::CommitForwarded);
+  }
+
+  Answered<BookmarkMethod> NoteBookmark(const pb::BookmarkRequest& request) {
+    follower_.Hurry();
+    return bookmark_.Note(request);
   }
 
   Task<Semaphore::Permit> AdmitCells(std::uint16_t method, const std::string& head,

@@ -36,9 +36,18 @@ Task<> Follower::Run() {
     const Version known = log_.state().version;
     const Status status = co_await Follow(pb::FollowRequest::WAIT_FOR_NEWS);
     const MonotonicTime next_poll = began + PollGap(Raw(log_.state().version) - Raw(known));
-    if (log_.state().committer == committer)
-      co_await SleepUntil(status.ok() ? next_poll : Now() + kFollowRetryDelay);
+    if (log_.state().committer != committer) continue;
+    if (!status.ok()) {
+      co_await Sleep(kFollowRetryDelay);
+    } else if (Now() >= hurried_until_) {
+      co_await hurried_.Wait(next_poll);
+    }
   }
+}
+
+void Follower::Hurry() {
+  hurried_until_ = Now() + SteadyPeriod();
+  hurried_.NotifyAll();
 }
 
 Task<Status> Follower::DirectBarrier() {

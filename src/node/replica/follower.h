@@ -29,6 +29,8 @@ class Follower {
         adaptive_(adaptive) {}
 
   Task<> Run();
+  // Commits wait for this node to have the log, so for the next moments it polls without a pause.
+  void Hurry();
 
   // Asks its relay, or the committer if it has none that answers, and applies the log as far as
   // the answer says.
@@ -79,6 +81,8 @@ class Follower {
   MonotonicTime in_touch_until_ = MonotonicTime::min();
   MonotonicTime shun_relay_until_ = MonotonicTime::min();
   google::protobuf::Map<std::uint64_t, std::uint64_t> progress_;
+  MonotonicTime hurried_until_ = MonotonicTime::min();
+  Signal hurried_;
   Duration applied_without_pause_{};
 };
 
