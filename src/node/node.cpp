@@ -119,8 +119,11 @@ class Node {
   }
 
   Task<Status> Open() {
+    follower_.ReadPagesBy(std::bind_front(&Node::ReadPage, this));
     UPWELL_CO_TRY(co_await membership_.Open());
+    follower_.ReadPagesBy(nullptr);
     co_await AwaitOldNodesStopped(log_.state(), caller_, options_.failure_timeout);
+    testifies_ = true;
     UPWELL_CO_TRY(co_await witness_.Await([this] { return Listen(); }));
     UPWELL_CO_TRY(co_await pieces_.Recover(bookmark_.had_left()));
     co_await tiers_.disk().Recover();
@@ -131,6 +134,17 @@ class Node {
 
   Status Listen() {
     return std::exchange(listens_, true) ? Status() : server_.Listen(options_.listen);
+  }
+
+  // Other nodes that start may want the same pages.
+  Task<LogPages::Page> ReadPage(std::uint64_t first) {
+    if (const Status listening = pages_.HasTree() ? Listen() : Status(); !listening.ok())
+      exit_.Set(listening);
+    co_return co_await pages_.Read(first);
+  }
+
+  bool Answers(std::uint16_t method) const {
+    return open_ || method == LogPageMethod::kId || (testifies_ && method == WitnessMethod::kId);
   }
 
   template <typename M>
@@ -149,7 +163,7 @@ class Node {
              Answered<M> (Service::*method)(const typename M::Request&, Extras...)) {
     server_.Handle<M>(
         [this, &service, method](const M::Request& request, Bytes cells, const Call& call) {
-          if (!open_ && M::kId != WitnessMethod::kId) return NotOpen<M>();
+          if (!Answers(M::kId)) return NotOpen<M>();
           Answered<M> handler = [&] {
             if constexpr (sizeof...(Extras) == 0) {
               return (service.*method)(request);
@@ -182,6 +196,7 @@ class Node {
     Route<AdminMethod>(admin_, &AdminService::Admin);
     Route<NoteMethod>(notary_, &Notary::Note);
     Route<FollowMethod>(relay_, &Relay::Follow);
+    Route<LogPageMethod>(pages_, &LogPages::Serve);
     Route<BookmarkMethod>(*this, &Node::NoteBookmark);
     Route<WitnessMethod>(witness_, &LogWitness::Testify);
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
@@ -288,6 +303,7 @@ class Node {
   LogBookmark bookmark_{log_, options_.limits, world_.runtime, world_.disk, caller_};
   GuardedArchive archive_{log_, world_.runtime, world_.archive, exit_, counters_};
   AdaptiveTimeout adaptive_{options_.failure_timeout};
+  LogPages pages_{log_, options_, world_.log, caller_};
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_, adaptive_};
   Barriers barriers_{log_, options_, counters_, follower_};
   Notary notary_{log_, options_, world_.runtime, barriers_};
@@ -416,6 +432,7 @@ class Node {
                       }},
                  counters_};
   bool listens_ = false;
+  bool testifies_ = false;  // It has checked the log against its bookmark.
   bool open_ = false;
   Scope tasks_;
 };

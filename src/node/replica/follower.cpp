@@ -113,13 +113,8 @@ Task<Status> Follower::Ask(MemberId source, pb::FollowRequest::Wait wait, Durati
     in_touch_until_ = Now() + Timeout() * 3 / 8;
   }
   std::uint64_t number = request.last_batch();
-  std::size_t offset = 0;
-  for (const std::uint32_t size : reply.message.batch_bytes()) {
-    if (size > reply.cells.size() - offset)
-      co_return Error(Code::kUnavailable, "malformed batches");
-    co_await Apply(++number, reply.cells.Slice(offset, size));
-    offset += size;
-  }
+  UPWELL_CO_LET(batches, BatchesOf(reply));
+  for (const Bytes& batch : batches) co_await Apply(++number, batch);
   // A lazy barrier brings no batches. They are on their way to `Run`.
   while (wait == pb::FollowRequest::WAIT_LAZY_BARRIER &&
          log_.state().last_batch < reply.message.end() && co_await log_.NextBatch(deadline)) {
@@ -137,6 +132,13 @@ Task<> Follower::Apply(std::uint64_t number, Bytes batch) {
 }
 
 Task<Status> Follower::ReadThrough(std::uint64_t end) {
+  while (read_page_ && log_.state().last_batch + 1 < end && !exit_.ready()) {
+    std::uint64_t number = log_.state().last_batch + 1;
+    LogPages::Page page = co_await read_page_(number);
+    if (page.empty()) break;
+    page.resize(std::min<std::uint64_t>(page.size(), end - number));
+    for (const Bytes& batch : page) co_await Apply(number++, batch);
+  }
   for (int empty_reads = 0; log_.state().last_batch < end;) {
     std::uint64_t number = log_.state().last_batch + 1;
     auto batches = co_await log_store_.Read(number);

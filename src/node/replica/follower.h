@@ -5,6 +5,7 @@
 
 #include "node/common/exit.h"
 #include "node/common/options.h"
+#include "node/replica/log_pages.h"
 #include "node/replica/log_view.h"
 #include "node/replica/relay_tree.h"
 #include "node/replica/replica.h"
@@ -39,6 +40,11 @@ class Follower {
   Task<Status> DirectBarrier();
   // The same without that check.
   Task<Status> UncheckedBarrier();
+
+  // While nothing rests on the node's log, `read` may give pages in place of etcd. The last batch
+  // of each barrier still comes from etcd, and its checksum of the one before vouches for them all.
+  using ReadPage = std::function<Task<LogPages::Page>(std::uint64_t first)>;
+  void ReadPagesBy(ReadPage read) { read_page_ = std::move(read); }
 
   // While a node is paused or cut off, the log may go on and then be put back to where the node
   // left it. So after such a gap, `check` must pass before etcd is believed.
@@ -77,6 +83,7 @@ class Follower {
   AdaptiveTimeout& adaptive_;
   RelayTree tree_{log_, options_.limits};
   std::function<Task<Status>()> check_;
+  ReadPage read_page_;
   MonotonicTime followed_at_ = MonotonicTime::min();  // The last barrier that could be believed.
   MonotonicTime in_touch_until_ = MonotonicTime::min();
   MonotonicTime shun_relay_until_ = MonotonicTime::min();
