@@ -16,6 +16,22 @@ constexpr int kMembersPerLateTurn = 8;
 // Without a majority, a node leads only after the log has shown no committer for this many
 // timeouts.
 constexpr int kPatienceAlone = 5;
+// Each costs a candidate a handshake, and the poll has a quarter of a timeout.
+constexpr std::size_t kMostVoters = 33;
+// A candidate's log is often behind, and other nodes may be registering.
+constexpr int kAppendsPerCandidacy = 4;
+
+// All candidates choose the same ones, so two sides of a partition cannot both have most of them.
+std::vector<NodeId> ChooseVoters(const LogState& state) {
+  std::vector<NodeId> voters;
+  for (const auto& [id, node] : state.nodes) {
+    if (state.InGoodStanding(node.member) || !node.quarantine.empty()) voters.push_back(id);
+  }
+  if (voters.size() <= kMostVoters) return voters;
+  std::ranges::sort(voters, {}, [](NodeId id) { return Checksum("voter", Raw(id)); });
+  voters.resize(kMostVoters);
+  return voters;
+}
 
 bool IsInQuarantine(const LogState& state, MemberId member) {
   return std::ranges::any_of(state.nodes, [member](const auto& node) {
@@ -118,7 +134,9 @@ Task<> Election::Stand(bool needs_majority) {
   spdlog::info("member {} stands for committer", Raw(log_.self()));
   pb::Record lead;
   lead.set_lead(Raw(log_.self()));
-  (void)co_await appender_.Append(std::move(lead));
+  for (int tries = 0; tries < kAppendsPerCandidacy && log_.state().committer == ousted; ++tries) {
+    if ((co_await appender_.Append(lead)).code() != Code::kOutdated) break;
+  }
 }
 
 Task<> Election::SendHeartbeat() {
@@ -152,7 +170,8 @@ Task<bool> Election::HasMajority() {
   };
   Scope polls;
   const LogState& state = log_.state();
-  for (const auto& [id, node] : state.nodes) {
+  for (const NodeId id : ChooseVoters(state)) {
+    const NodeEntry& node = state.nodes.at(id);
     const bool in_good_standing = state.InGoodStanding(node.member);
     // A node in quarantine may be out of reach, so it counts only in favour.
     voters += in_good_standing ? 1 : 0;
