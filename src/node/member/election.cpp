@@ -130,11 +130,12 @@ bool Election::RelayWillDo(const pb::HeartbeatRequest& vitals) const {
 Task<> Election::Stand(bool needs_majority) {
   const MemberId ousted = log_.state().committer;
   if (needs_majority && !co_await HasMajority()) co_return;
-  if (log_.state().committer != ousted || !log_.InGoodStanding()) co_return;
+  const auto is_open = [&] { return log_.state().committer == ousted && log_.InGoodStanding(); };
+  if (!is_open()) co_return;
   spdlog::info("member {} stands for committer", Raw(log_.self()));
   pb::Record lead;
   lead.set_lead(Raw(log_.self()));
-  for (int tries = 0; tries < kAppendsPerCandidacy && log_.state().committer == ousted; ++tries) {
+  for (int tries = 0; tries < kAppendsPerCandidacy && is_open(); ++tries) {
     if ((co_await appender_.Append(lead)).code() != Code::kOutdated) break;
   }
 }

@@ -59,9 +59,9 @@ Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& 
 void Membership::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
   // A pause that stopped its clock leaves no gap, and a node that is alone then takes over.
-  if (record.has_lead() && log_.IsCommitter()) archive_seen_ = false;
   // If it led already, it expels the others. It must look before the old log has grown long.
-  if (record.has_expel() && log_.IsCommitter() && MostAreDown(log_.state())) {
+  if (log_.IsCommitter() &&
+      (record.has_lead() || (record.has_expel() && MostAreDown(log_.state())))) {
     archive_seen_ = false;
     log_in_doubt_.NotifyAll();
   }
