@@ -8,6 +8,7 @@
 #include "node/common/options.h"
 #include "node/member/canvass.h"
 #include "node/member/membership.h"
+#include "node/member/witness_list.h"
 #include "node/replica/follower.h"
 #include "node/replica/log_bookmark.h"
 #include "rpc/caller.h"
@@ -21,11 +22,12 @@ namespace upwell {
 class LogWitness {
  public:
   LogWitness(const LogView& log, const NodeOptions& options, Caller& caller, Follower& follower,
-             const LogBookmark& bookmark, Membership& membership)
+             const LogBookmark& bookmark, const WitnessList& list, Membership& membership)
       : log_(log),
         options_(options),
         follower_(follower),
         bookmark_(bookmark),
+        list_(list),
         membership_(membership),
         canvass_(log, options, caller, heard_, trusted_) {}
 
@@ -45,6 +47,7 @@ class LogWitness {
   const NodeOptions& options_;
   Follower& follower_;
   const LogBookmark& bookmark_;
+  const WitnessList& list_;
   Membership& membership_;
   std::map<NodeId, bool> heard_;  // Whether each is sure.
   Future<bool> trusted_;
