@@ -37,3 +37,18 @@ function of ours has 1% of its profile; the allocator has about 4%.
   streams run on I/O threads.
 - A forked child cannot know what its parent's lanes were doing, so it leaks them. What it does
   keep, the map, shapes and reader models, is under a fixed set of locks that `fork` takes first.
+
+## The limit on open files
+
+Eight lanes and an I/O thread held 11 sockets to each node, so under `ulimit -n 1024` calls failed at 128 nodes, and so did the
+program's own `open`. These options were reasoned about, and only the last was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| Raise the soft limit | A program that uses `select` breaks past 1,024, and the hard limit may be as low. |
+| Close connections after some idle time | Nothing runs on an idle lane, and eight busy threads leave none idle. |
+| Have a call wait for a free connection | Standing calls hold theirs for long, and a probe that waits makes a healthy node look silent. |
+| **Divide two thirds of the limit among as many loops as can each reach every node** | It costs nothing where files are plenty. At its share, a loop's channels take each other's idle connections. |
+
+Closing the least recently used connection is the worst rule for calls that visit all nodes in turn. So a node's only connection goes
+last. A forked child used to inherit all of its parent's sockets, which left it no room. It now closes them.

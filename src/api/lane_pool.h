@@ -53,7 +53,7 @@ class LanePool {
   struct Resources {
     std::uint64_t process = ThisProcess();
     std::vector<std::unique_ptr<Lane>> idle;
-    std::bitset<kMaxLanes + 1> lanes;  // The numbers that are taken.
+    std::bitset<kMaxClientLanes + 1> lanes;  // The numbers that are taken.
     std::int64_t reads = 0;
     std::vector<std::shared_ptr<IoThread>> threads;
   };

@@ -11,8 +11,8 @@ SocketBudget DivideFiles(std::size_t file_limit, std::size_t pools, std::size_t 
   // Some nodes have calls on two channels at once.
   const std::size_t loops = std::max<std::size_t>(sockets / (nodes + nodes / 4 + 1), 2);
   SocketBudget budget;
-  budget.io_threads = std::min(io_threads, loops - std::min(kMaxLanes, loops / 2));
-  budget.lanes = std::min(kMaxLanes, loops - budget.io_threads);
+  budget.io_threads = std::min(io_threads, loops - std::min(kMaxClientLanes, loops / 2));
+  budget.lanes = std::min(kMaxClientLanes, loops - budget.io_threads);
   budget.connections_each = std::max<std::size_t>(sockets / (budget.lanes + budget.io_threads), 1);
   return budget;
 }

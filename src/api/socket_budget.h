@@ -6,7 +6,7 @@
 namespace upwell {
 
 // Calls beyond these run on the I/O threads.
-inline constexpr std::size_t kMaxLanes = 8;
+inline constexpr std::size_t kMaxClientLanes = 8;
 
 // What one pool may use.
 struct SocketBudget {

@@ -17,8 +17,8 @@ TEST(SocketBudget, LeavesTheProgramAThirdAndEachLoopRoomForAllNodes) {
 }
 
 TEST(SocketBudget, TakesNothingAwayWhereFilesArePlenty) {
-  EXPECT_EQ(DivideFiles(1024, 1, 48, 1).lanes, kMaxLanes);
-  EXPECT_EQ(DivideFiles(8192, 1, 256, 1).lanes, kMaxLanes);
+  EXPECT_EQ(DivideFiles(1024, 1, 48, 1).lanes, kMaxClientLanes);
+  EXPECT_EQ(DivideFiles(8192, 1, 256, 1).lanes, kMaxClientLanes);
   EXPECT_EQ(DivideFiles(SIZE_MAX, 3, 256, 32).io_threads, 32);
 }
 
