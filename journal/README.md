@@ -71,6 +71,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [Large reads: recycle buffers, and place cells in parallel only when alone](client-large-reads.md)
 - [A step's burst, from 8 nodes to 512](step-bursts.md)
 - [Past 256 nodes: relays, and who is expelled](relay-tree.md)
+- [Costs that grew with the square of the nodes](large-clusters.md)
 - [Where the main job's time goes](bottlenecks.md)
 - [Talking to etcd without gRPC's library](etcd-client.md)
 - [Python indexing: two paths, and shapes that grow](python-indexing.md)
@@ -86,6 +87,8 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [Leaning on dask and xarray](dask-and-xarray.md)
 - [A forecast as one dataset, with one read across members](views.md)
 - [Serving the public: why not xpublish, and why chunks are revalidated](public.md)
+- [A mirror that sends only what changed](mirror.md)
+- [Importing GRIB and Icechunk](grib.md)
 
 ## Storage
 
