@@ -20,6 +20,7 @@
 #include "node/member/old_nodes.h"
 #include "node/member/reach_check.h"
 #include "node/operator/backup_service.h"
+#include "node/operator/change_service.h"
 #include "node/operator/history_service.h"
 #include "node/operator/inspect.h"
 #include "node/operator/status_service.h"
@@ -124,8 +125,11 @@ class Node {
   }
 
   Task<Status> Open() {
+    follower_.ReadPagesBy(std::bind_front(&Node::ReadPage, this));
     UPWELL_CO_TRY(co_await membership_.Open());
+    follower_.ReadPagesBy(nullptr);
     co_await AwaitOldNodesStopped(log_.state(), caller_, options_.failure_timeout);
+    testifies_ = true;
     UPWELL_CO_TRY(co_await witness_.Await([this] { return Listen(); }));
     UPWELL_CO_TRY(co_await pieces_.Recover(bookmark_.had_left()));
     co_await tiers_.disk().Recover();
@@ -136,6 +140,17 @@ class Node {
 
   Status Listen() {
     return std::exchange(listens_, true) ? Status() : server_.Listen(options_.listen);
+  }
+
+  // Other nodes that start may want the same pages.
+  Task<LogPages::Page> ReadPage(std::uint64_t first) {
+    if (const Status listening = pages_.HasTree() ? Listen() : Status(); !listening.ok())
+      exit_.Set(listening);
+    co_return co_await pages_.Read(first);
+  }
+
+  bool Answers(std::uint16_t method) const {
+    return open_ || method == LogPageMethod::kId || (testifies_ && method == WitnessMethod::kId);
   }
 
   template <typename M>
@@ -154,7 +169,7 @@ class Node {
              Answered<M> (Service::*method)(const typename M::Request&, Extras...)) {
     server_.Handle<M>(
         [this, &service, method](const M::Request& request, Bytes cells, const Call& call) {
-          if (!open_ && M::kId != WitnessMethod::kId) return NotOpen<M>();
+          if (!Answers(M::kId)) return NotOpen<M>();
           Answered<M> handler = [&] {
             if constexpr (sizeof...(Extras) == 0) {
               return (service.*method)(request);
@@ -187,7 +202,8 @@ class Node {
     Route<AdminMethod>(admin_, &AdminService::Admin);
     Route<NoteMethod>(notary_, &Notary::Note);
     Route<FollowMethod>(relay_, &Relay::Follow);
-    Route<BookmarkMethod>(bookmark_, &LogBookmark::Note);
+    Route<LogPageMethod>(pages_, &LogPages::Serve);
+    Route<BookmarkMethod>(*this, &Node::NoteBookmark);
     Route<WitnessMethod>(witness_, &LogWitness::Testify);
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
     Route<ListBlocksMethod>(mirror_, &Mirror::List);
@@ -198,6 +214,8 @@ class Node {
     Route<SpareMethod>(backups_, &BackupService::Spare);
     Route<SurveyMethod>(inspector_, &Inspector::Survey);
     Route<SizesMethod>(sizes_, &StoredSizes::Measure);
+    Route<LogPlaceMethod>(changes_, &ChangeService::Place);
+    Route<WrittenMethod>(changes_, &ChangeService::Written);
     Route<WarmMethod>(inspector_, &Inspector::Warm);
     Route<HeartbeatMethod>(members_, &MemberService::Heartbeat);
     Route<PollMethod>(members_, &MemberService::Poll);
@@ -221,6 +239,11 @@ class Node {
     Route<StageMethod>(stages_, &StageService::Stage);
     Route<ForwardedStageMethod>(stages_, &StageService::StageForwarded);
     Route<ForwardedCommitMethod>(commits_, &CommitService::CommitForwarded);
+  }
+
+  Answered<BookmarkMethod> NoteBookmark(const pb::BookmarkRequest& request) {
+    follower_.Hurry();
+    return bookmark_.Note(request);
   }
 
   Task<Semaphore::Permit> AdmitCells(std::uint16_t method, const std::string& head,
@@ -290,6 +313,7 @@ class Node {
   LogBookmark bookmark_{log_, options_.limits, world_.runtime, world_.disk, caller_};
   GuardedArchive archive_{log_, world_.runtime, world_.archive, exit_, counters_};
   AdaptiveTimeout adaptive_{options_.failure_timeout};
+  LogPages pages_{log_, options_, world_.log, caller_};
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_, adaptive_};
   Barriers barriers_{log_, options_, counters_, follower_};
   Notary notary_{log_, options_, world_.runtime, barriers_};
@@ -387,6 +411,7 @@ class Node {
   Collector collector_{log_, options_, tiers_.index(), roots_};
   BackupService backups_{archive_, collector_};
   StoredSizes sizes_{log_, tiers_.index(), dirty_};
+  ChangeService changes_{log_, barriers_, access_, tiers_.index(), dirty_};
   Rescuer rescuer_{log_, options_, world_.runtime, caller_, counters_, tiers_, roots_};
   Scrubber scrubber_{log_,    options_, world_.runtime, archive_, counters_, tiers_,
                      pieces_, images_,  roots_,         rescuer_, appender_};
@@ -429,6 +454,7 @@ class Node {
                       }},
                  counters_};
   bool listens_ = false;
+  bool testifies_ = false;  // It has checked the log against its bookmark.
   bool open_ = false;
   Scope tasks_;
 };
