@@ -122,5 +122,14 @@ TEST_F(ArrayWithHistory, LosesItsOldestMomentsWhenTheArchiveIsFull) {
   EXPECT_TRUE(Holds(static_cast<char>('0' + 39 - moments.size())));
 }
 
+TEST_F(ArrayWithHistory, GivesWayWhileTheBacklogStillFitsTheArchive) {
+  scenario_.cluster.archive.capacity_bytes = 24 * kBytes;
+  for (int i = 0; i < 80 && !HasFailure(); ++i) {
+    world_.RunFor(1100ms);
+    Fill(static_cast<char>('0' + i));
+    EXPECT_GT(world_.Run(scenario_.cluster.archive.FreeBytes()), 3 * kBytes);
+  }
+}
+
 }  // namespace
 }  // namespace upwell::sim

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <ranges>
 
 #include "base/limits.h"
@@ -18,6 +19,10 @@ namespace {
 
 constexpr std::size_t kMostDeedsNamed = 4;
 constexpr int kTimeoutsPerHalving = 3;
+constexpr Duration kPeakHalfLife = 10min;
+// History leaves room for so many backlogs, and this part of the most room that there has been.
+constexpr int kReservedBacklogs = 2;
+constexpr int kReservedRoomDivisor = 5;
 
 std::string InUtc(std::int64_t time_us) {
   return fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<std::time_t>(time_us / (1s / 1us))));
@@ -127,12 +132,28 @@ Answered<HistoryMethod> HistoryService::Serve(const pb::HistoryRequest& request,
   co_return Answer<pb::HistoryResponse>{std::move(response)};
 }
 
+// Nothing is freed until the backlog has been archived, so once the archive is full it is too late.
+Task<bool> HistoryService::NeedsRoom() {
+  const double backlog_bytes =
+      static_cast<double>(dirty_.BacklogBytes()) * std::ssize(log_.state().members);
+  const double half_lives =
+      Seconds(Now() - std::exchange(peak_at_, Now())) / Seconds(kPeakHalfLife);
+  peak_backlog_bytes_ = std::max(backlog_bytes, peak_backlog_bytes_ * std::exp2(-half_lives));
+  if (backlog_bytes == 0 || log_.state().catalog->moments().empty()) co_return was_refused_();
+  const std::optional<std::int64_t> free_bytes = co_await archive_.FreeBytes();
+  if (!free_bytes || was_refused_()) co_return was_refused_();
+  most_free_bytes_ = std::max(most_free_bytes_, *free_bytes);
+  co_return *free_bytes - most_free_bytes_ / kReservedRoomDivisor <
+      std::llround(kReservedBacklogs * peak_backlog_bytes_);
+}
+
 // Nobody knows how much room a moment holds, so the older half goes until there is enough. Room
 // comes free only with the next recovery point, which every node must give time for.
 Task<> HistoryService::Run(std::function<bool()> writers_wait) {
   std::int64_t gave_way_until_us = GaveWayUntilUs(log_.state());
   for (MonotonicTime next_turn = Now();;) {
     co_await Sleep(options_.upkeep_period);
+    const bool needs_room = co_await NeedsRoom();
     const std::shared_ptr<const Catalog> catalog = log_.state().catalog;
     const auto& moments = catalog->moments();
     const std::int64_t until_us = GaveWayUntilUs(log_.state());
@@ -150,9 +171,9 @@ Task<> HistoryService::Run(std::function<bool()> writers_wait) {
     pb::HistoryEdit edit;
     if (log_.IsCommitter() && std::ranges::any_of(moments, has_expired)) {
       edit.set_expire(true);
-    } else if (Now() >= next_turn && lacks_room_()) {
+    } else if (Now() >= next_turn && needs_room) {
       const auto middle = std::next(moments.begin(), (std::ssize(moments) - 1) / 2);
-      spdlog::warn("the archive is full, so the history up to {} goes",
+      spdlog::warn("the archive is nearly full, so the history up to {} goes",
                    InUtc(middle->second->time_us));
       edit.set_forget_through(Raw(middle->second->version));
     } else if (writers_wait() && std::ranges::any_of(moments, is_a_burden)) {

@@ -7,7 +7,9 @@
 #include "node/replica/appender.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
+#include "node/write/dirty_chunks.h"
 #include "rpc/server.h"
+#include "runtime/archive.h"
 #include "wire/history_methods.h"
 
 namespace upwell {
@@ -17,15 +19,18 @@ std::string ReachOfHistory(const LogState& state);
 
 class HistoryService {
  public:
-  // `lacks_room` says whether the archive has just refused this node for being full.
+  // `was_refused` says whether the archive has just refused this node for being full.
   HistoryService(const LogView& log, const NodeOptions& options, Runtime& runtime,
-                 Barriers& barriers, Appender& appender, std::function<bool()> lacks_room)
+                 Barriers& barriers, Appender& appender, Archive& archive, const DirtyChunks& dirty,
+                 std::function<bool()> was_refused)
       : log_(log),
         options_(options),
         runtime_(runtime),
         barriers_(barriers),
         appender_(appender),
-        lacks_room_(std::move(lacks_room)) {}
+        archive_(archive),
+        dirty_(dirty),
+        was_refused_(std::move(was_refused)) {}
 
   // `writers_wait` says whether this node's journal is waiting for the archive.
   Task<> Run(std::function<bool()> writers_wait);
@@ -33,6 +38,7 @@ class HistoryService {
   Answered<HistoryMethod> Serve(const pb::HistoryRequest& request, const Call& call);
 
  private:
+  Task<bool> NeedsRoom();
   Task<> Log(pb::HistoryEdit edit);
 
   const LogView& log_;
@@ -40,7 +46,12 @@ class HistoryService {
   Runtime& runtime_;
   Barriers& barriers_;
   Appender& appender_;
-  const std::function<bool()> lacks_room_;
+  Archive& archive_;
+  const DirtyChunks& dirty_;
+  const std::function<bool()> was_refused_;
+  std::int64_t most_free_bytes_ = 0;
+  double peak_backlog_bytes_ = 0;  // Of the cluster, as of `peak_at_`.
+  MonotonicTime peak_at_ = Now();
 };
 
 }  // namespace upwell
