@@ -82,7 +82,8 @@ Our first answer to the clone was an assumption in the README, which only narrow
 | Dismiss the whole panel in the log, and wait until it has faded | Built. One running clock in a reader's majority is enough. |
 
 The dismissal is logged when the majority goes missing, and not when the word comes, so the 5.5 s usually pass during the outage. After a power cut of the whole cluster
-they do not, and overwrites and drops wait that long once. What is left takes a false word and a majority of stopped clocks together. No design can exclude it: the
+they do not, and overwrites and drops wait that long once. At first an heir had to answer again after the wait. In 3 of 4,000 seeds it had been drained or wiped by then, and overwrites waited for an operator, so its word is now logged.
+What is left takes a false word and a majority of stopped clocks together. No design can exclude it: the
 reader and all whom it asks have then seen nothing happen.
 
 ## What it gained

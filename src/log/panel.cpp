@@ -19,8 +19,12 @@ Status SeatPanel(LogState& state, const pb::Panel& panel) {
   return {};
 }
 
-Status DismissPanel(LogState& state, std::uint64_t id) {
-  if (id != 0 && state.panel.id() == id) state.panel.set_dismissed(true);
+Status DismissPanel(LogState& state, const pb::Dismiss& dismiss) {
+  if (state.panel.seats().empty() || state.panel.id() != dismiss.panel()) return {};
+  state.panel.set_dismissed(true);
+  for (pb::Notary& seat : *state.panel.mutable_seats()) {
+    if (std::ranges::count(dismiss.with_heirs(), seat.token()) > 0) seat.set_has_heir(true);
+  }
   return {};
 }
 

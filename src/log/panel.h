@@ -11,7 +11,7 @@ constexpr int ReadQuorum(int seats) { return seats / 2 + 1; }
 constexpr int NoteQuorum(int seats) { return (seats + 1) / 2; }
 
 Status SeatPanel(LogState& state, const pb::Panel& panel);
-Status DismissPanel(LogState& state, std::uint64_t id);
+Status DismissPanel(LogState& state, const pb::Dismiss& dismiss);
 Status EndNotary(LogState& state, std::uint64_t token);
 
 }  // namespace upwell

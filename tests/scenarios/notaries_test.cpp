@@ -254,6 +254,16 @@ TEST_F(Notaries, ARebootOfAllNeedsNoOperator) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
+TEST_F(Notaries, NorDoesOneAfterWhichTwoOfThemSoonDie) {
+  const Box box = ChunkAwayFrom(others);
+  world.Run(scenario.testbed.Flush());
+  for (Machine& machine : scenario.cluster.machines) scenario.cluster.Reboot(machine, 10ms);
+  world.RunFor(4s);
+  for (Machine* notary : others) scenario.cluster.PowerOff(*notary, 1h);
+  EXPECT_LT(Write(box), 9s);
+  EXPECT_EQ(Finish(), "");
+}
+
 TEST_F(Notaries, TwoThatStopInGoodOrderLeaveNothingToWaitFor) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);

@@ -36,10 +36,13 @@ bool PanelKeeper::Runs(const pb::Notary& seat) const {
          node.registration.notary().token() == seat.token();
 }
 
+// The log keeps the heirs' word, since they may themselves be gone once the panel has faded.
 Task<Status> PanelKeeper::Dismiss() {
-  if (log_.state().panel.dismissed()) co_return Status();
+  if (log_.state().panel.dismissed() && notes_.with_new_heirs().empty()) co_return Status();
   pb::Record record;
-  record.set_dismiss(log_.state().panel.id());
+  record.mutable_dismiss()->set_panel(log_.state().panel.id());
+  for (const std::uint64_t token : notes_.with_new_heirs())
+    record.mutable_dismiss()->add_with_heirs(token);
   co_return (co_await appender_.Append(std::move(record))).status();
 }
 

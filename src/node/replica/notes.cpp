@@ -59,12 +59,15 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
   int heirs = 0;
   std::size_t under_way = 0;
   std::vector<std::uint32_t> unheard;
+  std::vector<std::uint64_t> with_new_heirs;
   Signal answered;
   const auto tell = [&](const pb::Notary& seat) -> Task<> {
     const auto answer = co_await Tell(seat, note);
-    if (!answer.ok()) {
+    const bool from_heir = answer.ok() && answer->from() == pb::NoteResponse::HEIR;
+    if (from_heir && !seat.has_heir()) with_new_heirs.push_back(seat.token());
+    if (!answer.ok() && !seat.has_heir()) {
       unheard.push_back(seat.node());
-    } else if (answer->from() == pb::NoteResponse::HEIR && !has_faded) {
+    } else if ((from_heir || !answer.ok()) && !has_faded) {
       ++heirs;
     } else {
       --lacking;
@@ -74,7 +77,7 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
   };
   Scope calls;
   for (const pb::Notary& seat : panel.seats()) {
-    if (seat.ended()) {
+    if (seat.ended() || (seat.has_heir() && has_faded)) {
       --lacking;
     } else {
       ++under_way;
@@ -82,6 +85,7 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
     }
   }
   while (lacking > 0 && under_way > 0) co_await answered.Wait();
+  with_new_heirs_ = with_new_heirs;
   if (lacking <= 0) co_return trouble_ = {};
   if (heirs >= lacking) {
     troubled_since_ = MonotonicTime::min();  // No return of a node will end it sooner.

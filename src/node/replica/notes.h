@@ -32,6 +32,9 @@ class Notes {
   // Whether the log's panel is dismissed, and has had time to fall silent since this first saw so.
   bool PanelHasFaded();
 
+  // Tokens of those whose heirs the last note or check heard, and the log did not know of.
+  const std::vector<std::uint64_t>& with_new_heirs() const { return with_new_heirs_; }
+
   // Why the last note or check failed, in words for an operator.
   const Status& trouble() const { return trouble_; }
   // The same, once it has lasted for longer than a restart explains.
@@ -47,6 +50,7 @@ class Notes {
   const Follower& follower_;
   Notary& own_;
   std::int64_t& given_;
+  std::vector<std::uint64_t> with_new_heirs_;
   Status trouble_;
   MonotonicTime troubled_since_;
   std::uint64_t dismissed_panel_ = 0;
