@@ -190,15 +190,31 @@ struct NodeStatus {
   std::string machine = {};
 };
 
+// What a cluster would run short of first, if more of it failed.
+enum class Shortage : std::uint8_t {
+  kUnknown,  // The committer has not answered, or is of an earlier release.
+  kCopies,
+  kMachines,  // To take writes.
+  kEtcdMembers,
+  kNotaries,
+};
+
 struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   int shards = 0;
   int shards_with_one_copy = 0;  // Counting serving members.
   int shards_with_no_copy = 0;
   int shards_moving = 0;
-  int shards_on_one_machine = 0;  // Although the cluster has two.
-  bool upgrading = false;         // Some node has yet to run this release.
-  int shards_in_one_rack = 0;     // Or on one kernel, although the cluster has another.
+  int shards_on_one_machine = 0;   // Although the cluster has two.
+  bool upgrading = false;          // Some node has yet to run this release.
+  int shards_in_one_rack = 0;      // Or on one kernel, although the cluster has another.
+  int copies = 2;                  // That each shard should have.
+  int shards_short_of_copies = 0;  // Those that fewer nodes serve.
+  // How many more machines may fail together, whichever they are, with no write lost and no call
+  // failed. It counts nodes if all are on one machine.
+  int spare_failures = 0;
+  Shortage shortage = Shortage::kUnknown;
+  bool on_one_machine = false;
 };
 
 }  // namespace upwell

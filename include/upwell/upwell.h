@@ -249,7 +249,7 @@ class Cluster {
   Result<Snapshot> OpenSnapshot(const std::string& name) const;
   Result<std::vector<SnapshotInfo>> ListSnapshots() const;
 
-  // These four take as long as they need, while the cluster answers. `progress` may be empty.
+  // These take as long as they need, while the cluster answers. `progress` may be empty.
   using Progress = std::function<void(std::int64_t shards_left)>;
   Status Flush(const Progress& progress = {}) const;
   // Has every change refused, or taken again, and then flushes.
@@ -261,6 +261,8 @@ class Cluster {
   // run again. Changes then stop waiting for its notary. If it is only paused, reads may be stale.
   Status DeclareDead(std::uint32_t node) const;
   Status Rebalance(const Progress& progress = {}) const;
+  // Rebalances, with 2 or 3 copies of each shard from now on.
+  Status SetCopies(int copies, const Progress& progress = {}) const;
 
   // Drops cached copies from every node's memory, and from its disk too if `disk`.
   Status Evict(bool disk) const;

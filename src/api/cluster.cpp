@@ -249,6 +249,12 @@ Status Cluster::Rebalance(const Progress& progress) const {
   return AdministerToEnd(*state_, request, progress);
 }
 
+Status Cluster::SetCopies(int copies, const Progress& progress) const {
+  pb::AdminRequest request;
+  request.set_copies(copies);
+  return AdministerToEnd(*state_, request, progress);
+}
+
 Status Cluster::Evict(bool disk) const { return state_->Run(upwell::Evict, disk); }
 
 Result<std::vector<Loss>> Cluster::FindLosses(LossAction action) const {

@@ -1,6 +1,7 @@
 // flush, close, reopen, evict, drain, rebalance, lost and repair.
 #include <set>
 
+#include "base/copies.h"
 #include "base/status.h"
 #include "cli/commands.h"
 #include "cli/target.h"
@@ -103,7 +104,14 @@ Status Drain(const Cluster& cluster, const Arguments& arguments) {
   return {};
 }
 
-Status Rebalance(const Cluster& cluster, const Arguments& /*arguments*/) {
+Status Rebalance(const Cluster& cluster, const Arguments& arguments) {
+  if (arguments.contains("copies")) {
+    UPWELL_LET(copies,
+               Blame("--copies", ParseInteger(arguments.at("copies"), kFewestCopies, kMostCopies)));
+    return WithProgress("moving", [&](const auto& report) {
+      return cluster.SetCopies(static_cast<int>(copies), report);
+    });
+  }
   return WithProgress("moving", [&](const auto& report) { return cluster.Rebalance(report); });
 }
 
@@ -142,8 +150,9 @@ std::vector<Command> AdminCommands() {
            // See journal/notaries.md.
            {"--dead", "They, or what they replaced, will never run again", Option::kFlag}},
           Drain),
-      ClusterCommand("rebalance", "Spread the shards evenly over the nodes", "upwell rebalance", {},
-                     Rebalance),
+      ClusterCommand(
+          "rebalance", "Spread the shards evenly over the nodes", "upwell rebalance --copies 3",
+          {{"--copies", "Keep this many copies of each shard from now on: 2 or 3"}}, Rebalance),
       ClusterCommand(
           "lost", "List what cannot be read, and whose disk would mend it", "upwell lost",
           // --accept lets the cluster go on without those writes. It is off since that loses their

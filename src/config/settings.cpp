@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <regex>
 
+#include "base/copies.h"
 #include "base/status.h"
 #include "config/quantity.h"
 #include "host/address.h"
@@ -124,13 +125,12 @@ std::span<const Setting> AllSettings() {
        UPWELL_PARSE(http, text == "off" ? Text(text) : HostAndPort(text))},
       {"id", kPlace, "Its lasting number (assigned, by its address)",
        UPWELL_PARSE(node.id, ParseInteger(text, 1, INT32_MAX))},
-      {"machine", kPlace,
-       "Its machine. A shard's two copies lie on different ones (the host's name)",
+      {"machine", kPlace, "Its machine. A shard's copies lie on different ones (the host's name)",
        UPWELL_PARSE(node.machine, Text(text))},
       {"nodes_per_machine", kPlace,
        "Nodes that share `memory` and `disk`, to use more cores (as before, or by the cores)",
        UPWELL_PARSE(nodes_per_machine, ParseInteger(text, 1, 64))},
-      {"rack", kPlace, "Its rack. A shard's two copies lie in different racks",
+      {"rack", kPlace, "Its rack. A shard's copies lie in different racks",
        UPWELL_PARSE(node.rack, Text(text))},
       {"credentials", kPlace, "The `node` directory that `upwell init` made",
        UPWELL_PARSE(credentials, Text(text))},
@@ -148,6 +148,8 @@ std::span<const Setting> AllSettings() {
       {"shards", kFounding,
        "How many shards there are (8 for each first node, and at least 64 unless on S3)",
        UPWELL_PARSE(node.shards, ParseInteger(text, 1, kMaxShards))},
+      {"copies", kFounding, "Copies of each shard: 2 outlast any one failure, and 3 any two (2)",
+       UPWELL_PARSE(node.copies, ParseInteger(text, kFewestCopies, kMostCopies))},
 
       {"memory", kTunable, "Memory for cells, on each node (256MiB)",
        UPWELL_PARSE(node.memory_bytes, Size(text, kLeastMemoryBytes))},

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "base/copies.h"
 #include "base/status.h"
 #include "config/config_file.h"
 #include "config/quantity.h"
@@ -27,11 +28,20 @@ Result<bool> UsesTls(const Arguments& arguments) {
   return Blame("--tls", ParseSwitch(ValueOr(arguments, "tls", "off")));
 }
 
+// Of a new cluster. As many nodes and members of etcd then outlast the same failures as its copies.
+int Voters(const Arguments& arguments) {
+  const Result<Settings> settings = ParseSettings(OnlySettings(arguments));
+  return static_cast<int>(VotersFor(settings.ok() ? settings->node.copies : kFewestCopies));
+}
+
 Status CheckArguments(const Arguments& arguments) {
   UPWELL_TRY(NodeCount(arguments));
   UPWELL_TRY(RackCount(arguments));
   UPWELL_TRY(UsesTls(arguments));
-  return ParseSettings(OnlySettings(arguments)).status();
+  UPWELL_LET(settings, ParseSettings(OnlySettings(arguments)));
+  if (*NodeCount(arguments) >= settings.node.copies) return {};
+  return {Code::kInvalidArgument,
+          "--copies 3 needs at least three nodes, and five to outlast two failures"};
 }
 
 auto FoundingValues(const Settings& settings) {
@@ -42,7 +52,7 @@ auto FoundingValues(const Settings& settings) {
 // for its own, or offer its own to the original's nodes.
 Status CheckPorts(const LocalPlan& plan, const LocalEtcd& etcd, const LocalNodes& nodes) {
   bool any_running = nodes.AnyRunning();
-  for (int member = 0; member < kEtcdMembers; ++member) {
+  for (int member = 0; member < std::ssize(plan.etcd); ++member) {
     if (etcd.IsRunning(member)) {
       any_running = true;
     } else {
@@ -65,7 +75,7 @@ Result<std::string> ArchiveOf(const fs::path& dir, const fs::path& config) {
 
 std::vector<Option> UpOptions() {
   std::vector<Option> options = {
-      {"--nodes", "How many nodes a new cluster gets, at least 2 (3)"},
+      {"--nodes", "How many nodes a new cluster gets, at least 2 (3, or 5 with --copies 3)"},
       {"--racks", "Deals a new cluster's nodes out to this many racks"},
       {"--tls", "Whether a new cluster uses TLS, although it is on loopback (off)"}};
   for (const Setting& setting : AllSettings()) {
@@ -75,8 +85,10 @@ std::vector<Option> UpOptions() {
 }
 
 Result<std::int64_t> NodeCount(const Arguments& arguments) {
-  UPWELL_LET(count,
-             Blame("--nodes", ParseInteger(ValueOr(arguments, "nodes", "3"), 1, kMaxLocalNodes)));
+  UPWELL_LET(
+      count,
+      Blame("--nodes", ParseInteger(ValueOr(arguments, "nodes", std::to_string(Voters(arguments))),
+                                    1, kMaxLocalNodes)));
   return std::max<std::int64_t>(count, 2);  // Every write needs two.
 }
 
@@ -119,6 +131,9 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments,
   }
   auto addresses = StartMissing();
   if (!addresses.ok() && !plan_.formed) UPWELL_TRY(KillAll());
+  // It may have been founded with another number, or restored from such a cluster's backup.
+  if (addresses.ok() && arguments.contains("copies"))
+    UPWELL_TRY(Nodes().SetCopies(ParseSettings(OnlySettings(arguments))->node.copies));
   return addresses;
 }
 
@@ -175,9 +190,10 @@ Status LocalCluster::Create(const Arguments& arguments, bool restoring) {
   }
   fs::create_directory(dir_ / "run");
   if (restoring) UPWELL_TRY(NoteRestoring());
-  UPWELL_LET(ports, ReservePorts(2 * kEtcdMembers, dir_ / "run", held_ports_));
-  for (int i = 0; i < kEtcdMembers; ++i) {
-    plan_.etcd.push_back({ports.at(i), ports.at(kEtcdMembers + i)});
+  const int members = Voters(arguments);
+  UPWELL_LET(ports, ReservePorts(2 * members, dir_ / "run", held_ports_));
+  for (int i = 0; i < members; ++i) {
+    plan_.etcd.push_back({ports.at(i), ports.at(members + i)});
   }
   plan_.founders = *NodeCount(arguments);
   plan_.tls = *UsesTls(arguments);

@@ -23,7 +23,7 @@ class LocalCluster {
   explicit LocalCluster(const std::filesystem::path& dir, bool tied = false);
 
   // Makes the cluster, or starts what is missing from it, and gives its addresses once every shard
-  // has two serving members. Settings among the `arguments` are saved, for nodes that start later.
+  // has all of its copies. Settings among the `arguments` are saved, for nodes that start later.
   // With `seed`, it must be new, and that is called to fill etcd before any node starts. An
   // interruption calls for the same again, until `seeded` is called.
   Result<std::string> Up(const Arguments& arguments, const std::function<Status()>& seed = {},

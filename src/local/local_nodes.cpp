@@ -91,6 +91,13 @@ Status LocalNodes::Revive(const fs::path& config, const Progress& progress) {
                (dir_ / "logs").string());
 }
 
+Status LocalNodes::SetCopies(int copies) const {
+  UPWELL_LET(cluster,
+             Cluster::Connect(plan_.AddressList(), {.credentials = dir_ / "credentials/admin"}));
+  UPWELL_LET(status, cluster.GetStatus());
+  return status.copies == copies ? Status() : cluster.SetCopies(copies);
+}
+
 Result<std::string> LocalNodes::Awaited(const ClusterStatus& status) {
   std::vector<std::string> late;
   for (LocalPlan::Node& node : plan_.nodes) {
@@ -111,7 +118,8 @@ Result<std::string> LocalNodes::Awaited(const ClusterStatus& status) {
   if (!late.empty()) return late.size() == 1 ? late.front() : Count(late.size(), "node");
   const int unsettled =
       std::max({status.shards_moving, status.shards_with_one_copy + status.shards_with_no_copy,
-                status.upgrading ? 0 : status.shards_in_one_rack});
+                status.upgrading ? 0 : status.shards_in_one_rack,
+                std::ssize(plan_.Addresses()) < status.copies ? 0 : status.shards_short_of_copies});
   if (status.shards == 0) return std::string("the shards to be placed");
   return unsettled > 0 ? Count(unsettled, "shard") + " to settle" : "";
 }

@@ -16,13 +16,14 @@ class LocalNodes {
   // `plan` must outlive this. For `tied`, see `Daemon::Start`.
   LocalNodes(const std::filesystem::path& dir, LocalPlan& plan, bool tied);
 
-  // Starts those that are not running, and waits until every shard has two serving members. Notes
+  // Starts those that are not running, and waits until every shard has all of its copies. Notes
   // in the plan those that turn out to be drained.
   Status Revive(const std::filesystem::path& config, const Progress& progress);
   Status Stop() const { return Kill(daemons_); }
 
   bool AnyRunning() const;
   std::vector<std::filesystem::path> Dirs() const;
+  Status SetCopies(int copies) const;
 
  private:
   Status Start(const LocalPlan::Node& node, const std::filesystem::path& config);

@@ -32,7 +32,7 @@ Result<LocalPlan> LocalPlan::Load(const std::filesystem::path& dir) {
                    json.at("format").dump());
     }
     auto plan = json.get<LocalPlan>();
-    if (plan.etcd.size() == kEtcdMembers && !plan.nodes.empty()) return plan;
+    if (plan.etcd.size() >= kEtcdMembers && !plan.nodes.empty()) return plan;
     return Error(Code::kDataLoss, "{} is damaged: it lacks nodes or etcd members", path.string());
   } catch (const nlohmann::json::exception& error) {
     return Error(Code::kDataLoss, "{} is unreadable or damaged: {}", path.string(), error.what());

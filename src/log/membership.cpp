@@ -18,7 +18,7 @@ void PutHomesFirst(Level level, ShardEntry& shard) {
   const MemberId owner = level >= Level::kRelease03 ? shard.Owner() : MemberId{};
   std::ranges::sort(shard.write_set, {}, [&](const Seat& seat) {
     return std::tuple(seat.node != shard.home_owner, seat.member != owner,
-                      seat.node != shard.home_second, seat.member);
+                      seat.node != shard.home_second, seat.node != shard.home_third, seat.member);
   });
 }
 
@@ -98,16 +98,23 @@ Status SetHomes(LogState& state, const pb::Homes& homes) {
   const int count = homes.shards_size();
   const auto is_shard = [&](std::uint32_t shard) { return shard < state.shards.size(); };
   const auto is_node = [&](std::uint32_t node) { return state.nodes.contains(NodeId{node}); };
-  if (homes.owners_size() != count || homes.seconds_size() != count ||
+  const bool has_thirds = state.level >= Level::kRelease05 && !homes.thirds().empty();
+  const bool sets_copies = state.level >= Level::kRelease05 && homes.copies() != 0;
+  if ((has_thirds &&
+       (homes.thirds_size() != count || !std::ranges::all_of(homes.thirds(), is_node))) ||
+      (sets_copies && homes.copies() != kFewestCopies && homes.copies() != kMostCopies) ||
+      homes.owners_size() != count || homes.seconds_size() != count ||
       !std::ranges::all_of(homes.shards(), is_shard) ||
       !std::ranges::all_of(homes.owners(), is_node) ||
       !std::ranges::all_of(homes.seconds(), is_node)) {
     return {Code::kInvalidArgument, "malformed homes"};
   }
+  if (sets_copies) state.found.set_copies(homes.copies());
   for (int i = 0; i < count; ++i) {
     ShardEntry& shard = state.shards[homes.shards(i)];
     shard.home_owner = NodeId{homes.owners(i)};
     shard.home_second = NodeId{homes.seconds(i)};
+    shard.home_third = has_thirds ? NodeId{homes.thirds(i)} : NodeId{};
     PutHomesFirst(state.level, shard);
   }
   return {};

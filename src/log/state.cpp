@@ -22,6 +22,7 @@ void EncodeShard(const ShardEntry& shard, pb::State::Shard* out) {
   }
   out->set_home_owner(Raw(shard.home_owner));
   out->set_home_second(Raw(shard.home_second));
+  out->set_home_third(Raw(shard.home_third));
   out->set_last_commit(Raw(shard.last_commit));
   out->set_revision(Raw(shard.revision));
   out->set_archived_through(Raw(shard.archived_through));
@@ -31,6 +32,7 @@ void EncodeShard(const ShardEntry& shard, pb::State::Shard* out) {
 Result<ShardEntry> DecodeShard(const pb::State::Shard& encoded, const LogState& state) {
   ShardEntry shard{.home_owner = NodeId{encoded.home_owner()},
                    .home_second = NodeId{encoded.home_second()},
+                   .home_third = NodeId{encoded.home_third()},
                    .last_commit = Version{encoded.last_commit()},
                    .revision = Version{encoded.revision()},
                    .archived_through = Version{encoded.archived_through()},

@@ -1,11 +1,13 @@
 // What the log says about the cluster, at one position.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "base/copies.h"
 #include "base/release.h"
 #include "base/time.h"
 #include "log/catalog.h"
@@ -41,11 +43,13 @@ struct ShardEntry {
   std::vector<Seat> write_set;  // The homes' members come first.
   NodeId home_owner{};
   NodeId home_second{};
+  NodeId home_third{};  // Nobody, unless the cluster keeps three copies.
   Version last_commit{};
   Version revision{};          // The record that named `root`.
   Version archived_through{};  // `root` holds every commit up to here.
   std::string root;
 
+  std::array<NodeId, kMostCopies> homes() const { return {home_owner, home_second, home_third}; }
   const Seat* SeatOf(MemberId member) const;
   // Whether any of the node's members has a seat.
   bool Seats(NodeId node) const;
@@ -92,6 +96,11 @@ struct LogState {
 
   bool founded() const { return !shards.empty(); }
   const ShardEntry& shard(ShardId id) const { return shards[Raw(id)]; }
+  // How many machines are to keep each shard.
+  std::size_t copies() const {
+    return level >= Level::kRelease05 && found.copies() == kMostCopies ? kMostCopies
+                                                                       : kFewestCopies;
+  }
   Status CheckOpen() const;
   // The same, but for revocations, and the unnamed snapshots that reads take.
   Status CheckOpenFor(const pb::Change& change) const;

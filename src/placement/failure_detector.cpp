@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "base/sabotage.h"
-#include "placement/homes.h"
+#include "placement/spacing.h"
 
 namespace upwell {
 namespace {

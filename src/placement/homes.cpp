@@ -3,176 +3,208 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <tuple>
+#include <optional>
 
 #include "base/check.h"
+#include "placement/partners.h"
 
 namespace upwell {
 namespace {
 
-struct Pair {
-  NodeId owner{};
-  NodeId second{};
-};
+using Homes = std::array<NodeId, kMostCopies>;
 
-// Fills one of the two homes of every shard, keeping what it can.
+// Fills one of the homes of every shard at a time, keeping what it can.
 class Dealer {
  public:
-  Dealer(const LogState& state, const std::vector<NodeId>& nodes, std::vector<Pair>& homes)
-      : nodes_(nodes), homes_(homes), all_(nodes.begin(), nodes.end()), spacing_(state, all_) {}
+  Dealer(const Spacing& spacing, const std::set<NodeId>& nodes, std::vector<Homes>& homes)
+      : spacing_(spacing), homes_(homes), share_(static_cast<int>(homes.size() / nodes.size())) {
+    nodes_.reserve(nodes.size());
+    for (const NodeId id : nodes)
+      by_id_[id] = &nodes_.emplace_back(Node{id, spacing.MachineOf(id)});
+  }
 
-  void Deal(NodeId Pair::* place, NodeId Pair::* partner) {
-    load_.clear();
-    for (const NodeId node : nodes_) load_[node] = 0;
-    for (Pair& pair : homes_) {
-      // An owner is chosen first, and its second then keeps clear of it.
-      const bool clashes = place == &Pair::second && Clash(pair.second, pair.owner) > 0;
-      if (!load_.contains(pair.*place) || clashes) {
-        pair.*place = {};
-      } else {
-        ++load_[pair.*place];
-      }
+  // Owners bear the reads, so they are levelled first, even where that displaces another home.
+  void DealOwners() {
+    Fill();
+    while (LevelOwners(/*spare_seconds=*/true)) {
     }
-    for (std::size_t shard = 0; shard < homes_.size(); ++shard) {
-      Pair& pair = homes_[shard];
-      if (pair.*place != NodeId{}) continue;
-      pair.*place = Lightest(shard, pair.*partner, place == &Pair::second);
-      ++load_[pair.*place];
+    while (LevelOwners(/*spare_seconds=*/false)) {
     }
-    while (LevelOnce(place, partner)) {
-    }
-    // Owners bear the reads, so they are levelled even where that displaces a second.
-    while (place == &Pair::owner && spacing_.spans_machines() && LevelOnce(place, nullptr)) {
+  }
+
+  // The second homes, and then the third.
+  void DealNext() {
+    ++rank_;
+    sent_.clear();
+    partners_.reset();
+    // A third copy makes any two failures harmless, so it goes where it best spreads the work.
+    if (rank_ == 1) partners_.emplace(spacing_, SharedShards());
+    Fill();
+    while (Improve()) {
     }
   }
 
  private:
-  int Clash(NodeId a, NodeId b) const {
-    if (b == NodeId{} || !load_.contains(a) || !load_.contains(b)) return 0;
-    return spacing_.Clash(a, b);
+  struct Node {
+    NodeId id{};
+    std::size_t machine = 0;
+    int load = 0;  // Its homes of the rank that is being dealt, and of those before.
+  };
+  using Cost = std::pair<int, int>;  // A clash, and a load.
+
+  Partners::Shared SharedShards() const {
+    Partners::Shared shared;
+    for (const Homes& homes : homes_) {
+      if (by_id_.contains(homes[1]))
+        ++shared[std::minmax(spacing_.MachineOf(homes[0]), spacing_.MachineOf(homes[1]))];
+    }
+    return shared;
   }
 
-  // Ties go round the nodes: owners in the lattice's order, and seconds at a distance that varies,
-  // so that a failed node's readers spread over many others.
-  NodeId Lightest(std::size_t shard, NodeId partner, bool second) const {
+  void Count(const Homes& homes, int change) {
+    by_id_.at(homes[rank_])->load += change;
+    if (rank_ > 0) sent_[{homes[0], homes[rank_]}] += change;
+  }
+
+  void Put(Homes& homes, NodeId node) {
+    homes[rank_] = node;
+    Count(homes, 1);
+  }
+
+  int Clash(const Homes& homes, NodeId node) const {
+    if (rank_ > 0) return spacing_.Clash({homes.data(), rank_}, node);
+    return by_id_.contains(homes[1]) ? spacing_.Clash({&homes[1], 1}, node) : 0;
+  }
+
+  // An owner's shards are spread over its partners, so that its readers are if it fails. Other
+  // nodes get them only where the partners would have far more than their share.
+  int Burden(std::size_t owners_machine, const Node& node) const {
+    const bool is_stranger = partners_ && !partners_->Are(owners_machine, node.machine);
+    return 2 * node.load + (is_stranger ? 2 * share_ + 1 : 0);
+  }
+
+  Cost CostOf(const Homes& homes, const Node& node) const {
+    const auto sent = sent_.find({homes[0], node.id});
+    return {Clash(homes, node.id),
+            Burden(OwnersMachine(homes), node) + (sent == sent_.end() ? 0 : sent->second)};
+  }
+
+  std::size_t OwnersMachine(const Homes& homes) const {
+    return rank_ > 0 ? by_id_.at(homes[0])->machine : 0;
+  }
+
+  // Ties go round the nodes: owners in the lattice's order, and others at a distance that varies.
+  NodeId Cheapest(std::size_t shard, const Homes& homes) const {
     const std::size_t count = nodes_.size();
-    const std::size_t start = shard + (second ? 1 + shard / count % (count - 1) : 0);
-    NodeId best = nodes_[start % count];
-    const auto cost = [&](NodeId node) { return std::tuple(Clash(node, partner), load_.at(node)); };
-    auto least = cost(best);
-    for (std::size_t i = 1; i < count; ++i) {
-      const NodeId node = nodes_[(start + i) % count];
-      // This runs for every node and shard, and the committer answers nobody meanwhile.
-      if (least <= std::tuple(0, load_.at(node)) || least <= cost(node)) continue;
-      best = node;
-      least = cost(node);
+    const std::size_t start = (shard + rank_ * (1 + shard / count % (count - 1))) % count;
+    const std::size_t owners_machine = OwnersMachine(homes);
+    NodeId best = nodes_[start].id;
+    Cost least = CostOf(homes, nodes_[start]);
+    for (const auto part : {std::span(nodes_).subspan(start), std::span(nodes_).first(start)}) {
+      for (const Node& node : part) {
+        // This runs for every node and shard, and the committer answers nobody meanwhile.
+        if (least <= Cost(0, Burden(owners_machine, node)) || least <= CostOf(homes, node))
+          continue;
+        best = node.id;
+        least = CostOf(homes, node);
+      }
     }
     return best;
   }
 
+  void Fill() {
+    for (const Homes& homes : homes_) {
+      if (by_id_.contains(homes[rank_])) Count(homes, 1);
+    }
+    for (std::size_t shard = 0; shard < homes_.size(); ++shard) {
+      Homes& homes = homes_[shard];
+      if (!by_id_.contains(homes[rank_])) Put(homes, Cheapest(shard, homes));
+    }
+  }
+
   // Moves shards from the busiest nodes. It visits them at a stride, so that what a new node takes
   // is scattered over the lattice.
-  bool LevelOnce(NodeId Pair::* place, NodeId Pair::* partner) {
+  bool LevelOwners(bool spare_seconds) {
     constexpr std::size_t kPrime = 104'729;
-    const int most = std::ranges::max_element(load_, {}, [](auto& n) { return n.second; })->second;
+    const int most = std::ranges::max(nodes_, {}, &Node::load).load;
     bool moved = false;
     for (std::size_t i = 0; i < homes_.size(); ++i) {
       const std::size_t shard = i * kPrime % homes_.size();
-      Pair& pair = homes_[shard];
-      if (load_[pair.*place] < most) continue;
-      const NodeId to =
-          Lightest(shard, partner != nullptr ? pair.*partner : NodeId{}, place == &Pair::second);
-      if (load_[to] + 1 >= most) continue;
-      --load_[pair.*place];
-      ++load_[to];
-      pair.*place = to;
+      Homes& homes = homes_[shard];
+      if (by_id_.at(homes[0])->load < most) continue;
+      const NodeId to = Cheapest(shard, spare_seconds ? homes : Homes{});
+      if (by_id_.at(to)->load + 1 >= most) continue;
+      Count(homes, -1);
+      Put(homes, to);
       moved = true;
     }
     return moved;
   }
 
-  const std::vector<NodeId>& nodes_;
-  std::vector<Pair>& homes_;
-  const std::set<NodeId> all_;
-  const Spacing spacing_;
-  absl::flat_hash_map<NodeId, int> load_;
+  // Each move lessens a clash, or else a sum of squares, so repeating this comes to an end.
+  bool Improve() {
+    bool moved = false;
+    for (std::size_t shard = 0; shard < homes_.size(); ++shard) {
+      Homes& homes = homes_[shard];
+      Count(homes, -1);
+      const NodeId best = Cheapest(shard, homes);
+      const bool is_better =
+          CostOf(homes, *by_id_.at(best)) < CostOf(homes, *by_id_.at(homes[rank_]));
+      Put(homes, is_better ? best : homes[rank_]);
+      moved |= is_better;
+    }
+    return moved;
+  }
+
+  const Spacing& spacing_;
+  std::vector<Node> nodes_;
+  absl::flat_hash_map<NodeId, Node*> by_id_;
+  std::vector<Homes>& homes_;
+  const int share_;       // Of one node, in the homes of one rank.
+  std::size_t rank_ = 0;  // Of the home that is being dealt.
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, int> sent_;  // From an owner to a home.
+  std::optional<Partners> partners_;
 };
 
 }  // namespace
 
-bool SpanMachines(const LogState& state, const std::set<NodeId>& nodes) {
-  return std::ranges::any_of(nodes, [&](NodeId node) {
-    return node != *nodes.begin() && !state.ShareMachine(node, *nodes.begin());
-  });
-}
-
-bool AwaitSecondMachine(const LogState& state, const std::set<NodeId>& nodes) {
-  return state.nodes.size() < state.found.founders() && !SpanMachines(state, nodes);
-}
-
-bool CanTakeWrites(const LogState& state, const std::set<NodeId>& nodes) {
-  const auto beside_them = [&](const auto& node) {
-    return node.second.draining || state.ShareMachine(node.first, *nodes.begin());
-  };
-  return nodes.size() >= 2 &&
-         (SpanMachines(state, nodes) || std::ranges::all_of(state.nodes, beside_them));
-}
-
-bool ShareRack(const LogState& state, NodeId a, NodeId b) {
-  const std::string& rack = state.nodes.at(a).registration.rack();
-  return !rack.empty() && rack == state.nodes.at(b).registration.rack();
-}
-
-Spacing::Spacing(const LogState& state, const std::set<NodeId>& nodes)
-    : state_(state), nodes_(nodes), spans_machines_(SpanMachines(state, nodes)) {
-  std::set<std::string_view> kernels;
-  std::set<std::string_view> racks;
-  for (const NodeId node : nodes) {
-    const pb::Register& told = state.nodes.at(node).registration;
-    if (!told.boot_id().empty()) kernels.insert(told.boot_id());
-    racks.insert(told.rack());
-  }
-  spans_kernels_ = spans_machines_ && kernels.size() > 1;
-  spans_racks_ = racks.size() > 1;
-}
-
-int Spacing::Clash(NodeId a, NodeId b) const {
-  const auto kernel = [this](NodeId node) -> std::string_view {
-    return state_.nodes.at(node).registration.boot_id();
-  };
-  if (a == b) return 8;
-  if (spans_machines_ && state_.ShareMachine(a, b)) return 4;
-  const bool same_kernel = spans_kernels_ && !kernel(a).empty() && kernel(a) == kernel(b);
-  return (same_kernel ? 2 : 0) + (spans_racks_ && ShareRack(state_, a, b) ? 1 : 0);
-}
-
-bool Spacing::CanImprove(NodeId first, NodeId second) const {
-  const int clash = Clash(first, second);
-  return clash > 0 &&
-         std::ranges::any_of(nodes_, [&](NodeId node) { return Clash(first, node) < clash; });
-}
-
-pb::Homes PlanHomes(const LogState& state, const std::vector<NodeId>& nodes) {
-  std::vector<Pair> homes;
+pb::Homes PlanHomes(const LogState& state, const std::set<NodeId>& nodes, std::size_t copies) {
+  const Spacing spacing(state, nodes);
+  const std::size_t count = spacing.RoomFor(copies);
+  std::vector<Homes> homes;
   homes.reserve(state.shards.size());
-  for (const ShardEntry& shard : state.shards) {
-    homes.push_back({shard.home_owner, shard.home_second});
-  }
-  Dealer dealer(state, nodes, homes);
-  dealer.Deal(&Pair::owner, &Pair::second);
-  dealer.Deal(&Pair::second, &Pair::owner);
+  for (const ShardEntry& shard : state.shards)
+    std::ranges::fill(std::span(homes.emplace_back(shard.homes())).subspan(count), NodeId{});
+  Dealer dealer(spacing, nodes, homes);
+  dealer.DealOwners();
+  for (std::size_t rank = 1; rank < count; ++rank) dealer.DealNext();
 
   pb::Homes changes;
+  if (copies != state.copies()) changes.set_copies(copies);
   for (std::uint32_t shard = 0; shard < homes.size(); ++shard) {
-    const ShardEntry& now = state.shards[shard];
-    UPWELL_CHECK(homes[shard].owner != homes[shard].second, "both homes of shard {} are node {}",
-                 shard, Raw(homes[shard].owner));
-    if (homes[shard].owner == now.home_owner && homes[shard].second == now.home_second) continue;
+    const auto [owner, second, third] = homes[shard];
+    UPWELL_CHECK(owner != second && owner != third && second != third,
+                 "the homes of shard {} are nodes {}, {} and {}", shard, Raw(owner), Raw(second),
+                 Raw(third));
+    if (homes[shard] == state.shards[shard].homes()) continue;
     changes.add_shards(shard);
-    changes.add_owners(Raw(homes[shard].owner));
-    changes.add_seconds(Raw(homes[shard].second));
+    changes.add_owners(Raw(owner));
+    changes.add_seconds(Raw(second));
+    if (third != NodeId{}) changes.add_thirds(Raw(third));
   }
   return changes;
+}
+
+bool HomesCanImprove(const LogState& state, const std::set<NodeId>& nodes) {
+  const Spacing spacing(state, nodes);
+  return std::ranges::any_of(state.shards, [&](const ShardEntry& shard) {
+    const Homes homes = shard.homes();
+    for (std::size_t rank = 1; rank < spacing.RoomFor(state.copies()); ++rank) {
+      if (homes[rank] == NodeId{} || spacing.CanImprove({homes.data(), rank}, homes[rank]))
+        return true;
+    }
+    return homes.back() != NodeId{} && state.copies() < kMostCopies;
+  });
 }
 
 }  // namespace upwell

@@ -9,8 +9,8 @@
 namespace upwell {
 
 // `usable` are the nodes whose newest members may be given shards. Members join first; one that is
-// not wanted is told to leave only when two wanted ones are serving. Members log `serving` and
-// `left` themselves.
+// not wanted is told to leave only when all wanted ones, and at least two, are serving. Members log
+// `serving` and `left` themselves.
 std::vector<pb::Move> PlanMoves(const LogState& state, const std::set<NodeId>& usable);
 
 // The record that gives a seat its next role.

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/sabotage.h"
-#include "placement/homes.h"
+#include "placement/spacing.h"
 
 namespace upwell {
 namespace {

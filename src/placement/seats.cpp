@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/sabotage.h"
+
 namespace upwell {
 namespace {
-
-constexpr std::size_t kSeats = 3;
 
 bool HasOneMachine(const LogState& state, NodeId any) {
   return std::ranges::all_of(state.nodes, [&](const auto& node) {
@@ -32,7 +32,8 @@ std::vector<pb::Notary> ChooseNotaries(const LogState& state) {
     return std::tuple(sharing(node, &pb::Register::rack), sharing(node, &pb::Register::boot_id),
                       !node->notary().beside_etcd(), !sits);
   };
-  while (chosen.size() < kSeats && !willing.empty()) {
+  const std::size_t wanted = VotersFor(Sabotaged("three-notaries") ? 2 : state.copies());
+  while (chosen.size() < wanted && !willing.empty()) {
     const NodeId best{chosen.emplace_back(std::ranges::min(willing, {}, drawbacks))->node()};
     const bool may_share = HasOneMachine(state, best);
     std::erase_if(willing, [&](const pb::Register* node) {

@@ -185,7 +185,7 @@ LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, Recover
   for (auto& [id, node] : state.nodes) node.member = {};
   for (ShardEntry& shard : state.shards) {
     shard.write_set.clear();
-    if (nodes == RecoveredNodes::kNew) shard.home_owner = shard.home_second = {};
+    if (nodes == RecoveredNodes::kNew) shard.home_owner = shard.home_second = shard.home_third = {};
     shard.revision = shard.archived_through = start;
   }
   return state;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/copies.h"
 #include "config/quantity.h"
 #include "report/json.h"
 #include "report/loads.h"
@@ -34,6 +35,8 @@ std::vector<std::uint32_t> NodesInMemory(const ClusterStatus& status) {
   return ids;
 }
 
+const char* Unit(const ClusterStatus& status) { return status.on_one_machine ? "node" : "machine"; }
+
 std::string Verdict(const ClusterStatus& status) {
   if (status.shards == 0 || status.shards_with_no_copy > 0) {
     return fmt::format(
@@ -48,9 +51,10 @@ std::string Verdict(const ClusterStatus& status) {
         "joined them.",
         status.shards_with_one_copy, Count(status.shards, "shard"));
   }
+  const char* all = status.copies == 2 ? "both" : "all";
   if (status.shards_on_one_machine > 0) {
-    return fmt::format("AT RISK: {} of {} have both copies on one machine. {}",
-                       status.shards_on_one_machine, Count(status.shards, "shard"),
+    return fmt::format("AT RISK: {} of {} have {} copies on one machine. {}",
+                       status.shards_on_one_machine, Count(status.shards, "shard"), all,
                        status.upgrading
                            ? "They move apart once every node is upgraded."
                            : "They take no writes until a node of another has joined them. If the "
@@ -58,21 +62,66 @@ std::string Verdict(const ClusterStatus& status) {
   }
   if (status.shards_in_one_rack > 0) {
     return fmt::format(
-        "AT RISK: {} of {} have both copies in one rack, or in containers of one host. They move "
+        "AT RISK: {} of {} have {} copies in one rack, or in containers of one host. They move "
         "apart {}.",
-        status.shards_in_one_rack, Count(status.shards, "shard"),
+        status.shards_in_one_rack, Count(status.shards, "shard"), all,
         status.upgrading ? "once every node is upgraded" : "as soon as a node elsewhere is up");
   }
-  if (PiecesWithOneCopy(status) > 0)
-    return "AT RISK: some recent writes have one sound copy. A second is being fetched.";
+  if (PiecesWithOneCopy(status) > 0) {
+    return status.copies == 2
+               ? "AT RISK: some recent writes have one sound copy. A second is being fetched."
+               : "AT RISK: some recent writes lack a sound copy, or two. Those are being fetched.";
+  }
   if (const std::vector<std::uint32_t> ids = NodesInMemory(status); !ids.empty()) {
     return fmt::format(
         "AT RISK: {} would lose writes in a reboot, since `dir`, `etcd_dir` or `archive` is in "
         "memory. Put it on a disk.",
         NameNodes(ids));
   }
-  return fmt::format("The data is safe: each of the {} is served by two nodes.",
-                     Count(status.shards, "shard"));
+  if (status.shards_short_of_copies > 0) {
+    return fmt::format(
+        "The data is safe from one failure only: {} of {} lack their third copy. It is made as "
+        "soon "
+        "as a third {} is up.",
+        status.shards_short_of_copies, Count(status.shards, "shard"), Unit(status));
+  }
+  return fmt::format("The data is safe: each of the {} is served by {} nodes.",
+                     Count(status.shards, "shard"), status.copies == 2 ? "two" : "three");
+}
+
+std::string SpareFailures(const ClusterStatus& status) {
+  if (status.shortage == Shortage::kUnknown) {
+    return fmt::format("How many more failures it can take is unknown until {}.",
+                       status.upgrading ? "every node runs this release" : "the committer answers");
+  }
+  const std::string spare =
+      status.spare_failures == 0
+          ? fmt::format("It cannot take the failure of another {}", Unit(status))
+          : fmt::format("It can take the failure of any {}",
+                        Count(status.spare_failures, Unit(status)));
+  if (status.spare_failures == status.copies - 1) return spare + ".";
+  switch (status.shortage) {
+    case Shortage::kMachines:
+      return fmt::format("{}, since writes need two.", spare);
+    case Shortage::kEtcdMembers:
+      return fmt::format("{}. For more, etcd needs {} members that answer{}.", spare,
+                         VotersFor(status.copies),
+                         status.on_one_machine ? "" : ", on different machines");
+    case Shortage::kNotaries:
+      return fmt::format("{}, until more notaries are seated.", spare);
+    default:
+      return fmt::format("{}, until every shard has all of its copies.", spare);
+  }
+}
+
+// A node that has only just joined has no shards either, but gets some if there are enough.
+std::vector<std::uint32_t> NodesWithoutWork(const ClusterStatus& status) {
+  std::vector<std::uint32_t> ids;
+  if (std::ranges::count(status.nodes, "up", &NodeStatus::state) <= status.shards) return ids;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.state == "up" && node.shards_owned == 0) ids.push_back(node.id);
+  }
+  return ids;
 }
 
 }  // namespace
@@ -91,14 +140,22 @@ Health Judge(const ClusterStatus& status) {
                           PiecesWithOneCopy(status) == 0 && NodesInMemory(status).empty();
   health.safe = two_copies && status.shards_on_one_machine == 0 && status.shards_in_one_rack == 0;
   // An upgrade waits for health after each node, and only its end moves copies apart.
-  health.healthy = (status.upgrading ? two_copies : health.safe) && by_problem.empty() &&
+  health.healthy = (status.upgrading ? two_copies : health.safe) &&
+                   status.shards_short_of_copies == 0 && by_problem.empty() &&
                    !by_state.contains("down") && !by_state.contains("unreachable");
   std::vector<std::string>& says = health.sentences;
   says.push_back(Verdict(status));
+  if (health.safe || status.spare_failures > 0) says.push_back(SpareFailures(status));
   for (const auto& [state, ids] : by_state) {
     says.push_back(fmt::format("{} {} {}.", NameNodes(ids), ids.size() == 1 ? "is" : "are", state));
   }
   for (const auto& [problem, ids] : by_problem) says.push_back(NameNodes(ids) + ": " + problem);
+  if (const std::vector<std::uint32_t> ids = NodesWithoutWork(status); !ids.empty()) {
+    says.push_back(
+        fmt::format("{} {} no shard, and so {} little or no work, since the cluster has only {}.",
+                    NameNodes(ids), ids.size() == 1 ? "owns" : "own",
+                    ids.size() == 1 ? "has" : "have", Count(status.shards, "shard")));
+  }
   if (status.shards_moving > 0) {
     says.push_back(fmt::format("Moving {} between nodes.", Count(status.shards_moving, "shard")));
   }
@@ -171,7 +228,11 @@ std::string StatusJson(const ClusterStatus& status) {
   return Dump({{"safe", health.safe},
                {"healthy", health.healthy},
                {"summary", health.sentences},
+               {"copies", status.copies},
+               {"spare_failures", status.spare_failures},
+               {"nodes_without_work", NodesWithoutWork(status)},
                {"shards", status.shards},
+               {"shards_short_of_copies", status.shards_short_of_copies},
                {"shards_with_one_copy", status.shards_with_one_copy},
                {"shards_on_one_machine", status.shards_on_one_machine},
                {"shards_in_one_rack", status.shards_in_one_rack},

@@ -11,7 +11,7 @@ namespace upwell {
 
 struct Health {
   bool safe = false;     // Every write has two copies that answer, or is archived, as far as known.
-  bool healthy = false;  // Safe, with no node down and no problem reported.
+  bool healthy = false;  // Safe, with all copies, no node down and no problem reported.
   std::vector<std::string> sentences;
 };
 

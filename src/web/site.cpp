@@ -116,6 +116,7 @@ class Routes {
       if (const auto cluster = co_await GetStatus(client_); cluster.ok()) {
         counters["cluster_shards_now"] = cluster->shards;
         counters["cluster_shards_with_one_copy_now"] = cluster->shards_with_one_copy;
+        counters["cluster_spare_failures_now"] = cluster->spare_failures;
         counters["cluster_shards_with_no_copy_now"] = cluster->shards_with_no_copy;
         counters["cluster_shards_moving_now"] = cluster->shards_moving;
       }

@@ -304,7 +304,7 @@ TEST_F(LostCells, WritesThatCoverALostBaseBetweenThemMendTheChunk) {
 TEST_F(LostCells, ALostPieceIsWaitedForWhileWritersHaveRoom) {
   LosePiece(kTopRow);
   EXPECT_FALSE(FlushesWithin(700s));
-  EXPECT_THAT(Problems(), Contains(AllOf(HasSubstr("both copies"), HasSubstr(named_))));
+  EXPECT_THAT(Problems(), Contains(AllOf(HasSubstr("all copies"), HasSubstr(named_))));
   ASSERT_TRUE(Write(kTopRow).ok());
   Flush();
   EXPECT_TRUE(ReadCold(scenario_.one_chunk).ok());

@@ -220,7 +220,7 @@ std::string With(const char* bug, std::string (*story)()) {
 
 TEST(Sabotage, CommitWithoutAllAcks) {
   EXPECT_NE(
-      With("commit-without-all-acks", CommitArrivesAfterAHandoff).find("both copies of a write"),
+      With("commit-without-all-acks", CommitArrivesAfterAHandoff).find("all copies of a write"),
       std::string::npos);
 }
 

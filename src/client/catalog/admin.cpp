@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/catalog/margin.h"
 #include "client/cluster/calls.h"
 #include "wire/methods.h"
 
@@ -35,7 +36,8 @@ std::string StateName(pb::ClusterMap::NodeState state) {
   }
 }
 
-Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus& status) {
+Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus& status,
+                       Margin& margin) {
   if (!node.quarantine().empty() && node.state() == pb::ClusterMap::NODE_DOWN) {
     status.state = "quarantined";
     status.problems.push_back(node.quarantine() +
@@ -51,6 +53,7 @@ Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus&
     co_return Status();
   }
   const pb::StatusResponse& response = reply->message;
+  margin.Hear(node, response);
   if (response.is_no_member()) status.state = "down";
   status.counters.insert(response.counters().begin(), response.counters().end());
   status.problems.assign(response.problems().begin(), response.problems().end());
@@ -105,9 +108,10 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
   const Sharing kernel(map, &ClusterMap::Node::boot_id, /*unnamed_is_apart=*/false);
   const Sharing rack(map, &ClusterMap::Node::rack, /*unnamed_is_apart=*/true);
   cluster.upgrading = map.level() < kNewestLevel;
+  cluster.copies = static_cast<int>(map.copies());
   cluster.shards = static_cast<int>(map.shard_count());
   for (std::uint32_t shard = 0; shard < map.shard_count(); ++shard) {
-    int serving = 0;
+    std::size_t serving = 0;
     std::vector<const ClusterMap::Node*> copies;
     bool moving = false;
     for (const ClusterMap::Member& member : map.WriteSet(ShardId{shard})) {
@@ -124,12 +128,13 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
     }
     cluster.shards_with_no_copy += copies.empty() ? 1 : 0;
     cluster.shards_with_one_copy += copies.size() == 1 ? 1 : 0;
+    cluster.shards_short_of_copies += copies.size() < map.copies() ? 1 : 0;
     if (machine.HoldsAll(copies)) {
       ++cluster.shards_on_one_machine;
     } else if (rack.HoldsAll(copies) || (machine.has_several() && kernel.HoldsAll(copies))) {
       ++cluster.shards_in_one_rack;
     }
-    cluster.shards_moving += moving || serving > 2 ? 1 : 0;
+    cluster.shards_moving += moving || serving > map.copies() ? 1 : 0;
   }
 }
 
@@ -159,6 +164,13 @@ Task<Status> EvictNode(Client& client, NodeId id, pb::EvictRequest request) {
 }  // namespace
 
 Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request) {
+  // A committer of 0.4.0 would take it for a flush.
+  if (request.has_copies() && request.ticket() == 0) {
+    UPWELL_CO_LET(map, co_await PresentMap(client));
+    if (map->level() < Level::kRelease05)
+      co_return Error(Code::kInvalidArgument,
+                      "upgrade every node before you change the number of copies");
+  }
   UPWELL_CO_LET(response,
                 co_await AskCommitter<AdminMethod>(client, request, "reach the committer"));
   if (request.ticket() == 0) request.set_ticket(response.ticket());
@@ -188,10 +200,12 @@ Task<Result<ClusterStatus>> GetStatus(Client& client) {
                              .committer = &node == map.committer(),
                              .machine = node.machine()});
   }
+  Margin margin(map);
   UPWELL_CO_TRY(co_await ForEach(cluster.nodes.size(), kNodesAtOnce, [&](std::size_t i) {
-    return AskStatus(client, map.nodes()[static_cast<int>(i)], cluster.nodes[i]);
+    return AskStatus(client, map.nodes()[static_cast<int>(i)], cluster.nodes[i], margin);
   }));
   CountShards(map, cluster);
+  margin.Report(cluster);
   co_return cluster;
 }
 

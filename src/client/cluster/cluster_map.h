@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/copies.h"
 #include "base/ids.h"
 #include "base/release.h"
 #include "upwell/result.h"
@@ -42,6 +43,7 @@ class ClusterMap {
   const auto& nodes() const { return message_.nodes(); }
   // Those that are neither down nor draining, by id.
   std::span<const NodeId> up_nodes() const { return up_nodes_; }
+  std::size_t copies() const { return std::max<std::size_t>(message_.copies(), kFewestCopies); }
   std::size_t shard_count() const { return write_sets_.size(); }
 
   // These two give null if there is none.

@@ -1,7 +1,7 @@
 #include "node/committer/admin_service.h"
 
 #include "log/membership.h"
-#include "placement/homes.h"
+#include "placement/spacing.h"
 
 namespace upwell {
 namespace {
@@ -25,19 +25,33 @@ Status CheckSecondMachineStays(const LogState& state, const std::set<NodeId>& le
                Raw(*leaving.rbegin()), state.nodes.size(), state.found.founders());
 }
 
+std::set<NodeId> NodesThatStay(const LogState& state) {
+  std::set<NodeId> up;
+  for (const auto& [id, node] : state.nodes) {
+    if (!node.draining && state.InGoodStanding(node.member)) up.insert(id);
+  }
+  return up;
+}
+
 // A node that is down may never return, so it cannot stand in for one that works.
 Status CheckWritesGoOn(const LogState& before, const LogState& after) {
   const auto takes_writes = [](const LogState& state) {
-    std::set<NodeId> up;
-    for (const auto& [id, node] : state.nodes) {
-      if (!node.draining && state.InGoodStanding(node.member)) up.insert(id);
-    }
-    return CanTakeWrites(state, up);
+    return CanTakeWrites(state, NodesThatStay(state));
   };
   if (!takes_writes(before) || takes_writes(after)) return {};
   return {Code::kUnavailable,
           "writes would stop, since the nodes that could take its place are down; start them, or "
           "add others, and then drain it"};
+}
+
+Status CheckThirdCopiesStay(const LogState& before, const LogState& after) {
+  const auto keeps_three = [](const LogState& state) {
+    return Spacing(state, NodesThatStay(state)).RoomFor(state.copies()) == kMostCopies;
+  };
+  if (!keeps_three(before) || keeps_three(after)) return {};
+  return {Code::kInvalidArgument,
+          "too few machines would be left for three copies; start or add another, or first run "
+          "`upwell rebalance --copies 2`"};
 }
 
 pb::AdminResponse Progress(bool done, std::int64_t shards_left) {
@@ -95,7 +109,8 @@ Task<> AdminService::Run() {
 }
 
 Task<Status> AdminService::Start(const pb::AdminRequest& request) {
-  if (request.has_rebalance()) co_return co_await mover_.Rebalance();
+  if (request.has_rebalance()) co_return co_await mover_.Rebalance(std::nullopt);
+  if (request.has_copies()) co_return co_await mover_.Rebalance(request.copies());
   if (request.has_closed() && request.closed() != log_.state().closed) {
     pb::Record record;
     record.set_closed(request.closed());
@@ -124,6 +139,7 @@ Task<Status> AdminService::StartDrain(const pb::AdminRequest& request) {
     UPWELL_CO_TRY(ApplyMembership(trial, records.back()));
   }
   UPWELL_CO_TRY(CheckWritesGoOn(log_.state(), trial));
+  UPWELL_CO_TRY(CheckThirdCopiesStay(log_.state(), trial));
   co_return co_await appender_.AppendAll(std::move(records));
 }
 
@@ -131,7 +147,7 @@ Task<Result<pb::AdminResponse>> AdminService::Advance(const pb::AdminRequest& re
                                                       Version ticket) {
   if (request.has_dead()) co_return Progress(true, 0);
   if (request.has_drain()) co_return co_await AdvanceDrain(NodeId{request.drain()});
-  if (request.has_rebalance()) {
+  if (request.has_rebalance() || request.has_copies()) {
     const std::int64_t moving = mover_.ShardsMoving();
     co_return Progress(moving == 0, moving);
   }

@@ -15,15 +15,31 @@ constexpr Duration kJoinRoundPause = 200ms;
 
 std::set<NodeId> NodesWithHomes(const LogState& state) {
   std::set<NodeId> nodes;
-  for (const ShardEntry& shard : state.shards) nodes.insert({shard.home_owner, shard.home_second});
+  for (const ShardEntry& shard : state.shards)
+    nodes.insert({shard.home_owner, shard.home_second, shard.home_third});
   nodes.erase(NodeId{});
   return nodes;
 }
 
-pb::Record HomesRecord(const LogState& state, const std::set<NodeId>& nodes) {
+pb::Record HomesRecord(const LogState& state, const std::set<NodeId>& nodes, std::size_t copies) {
   pb::Record record;
-  *record.mutable_homes() = PlanHomes(state, {nodes.begin(), nodes.end()});
+  *record.mutable_homes() = PlanHomes(state, nodes, copies);
   return record;
+}
+
+Status CheckCopies(const LogState& state, const std::set<NodeId>& usable, std::size_t copies) {
+  if (copies != kFewestCopies && copies != kMostCopies)
+    return Error(Code::kInvalidArgument, "a cluster keeps 2 or 3 copies, not {}", copies);
+  if (state.level < Level::kRelease05) {
+    return {
+        Code::kInvalidArgument,
+        "the number of copies can change once the cluster has formed and every node is upgraded"};
+  }
+  if (Spacing(state, usable).RoomFor(copies) < copies)
+    return {
+        Code::kInvalidArgument,
+        "three copies need three machines that are up, or three nodes of a cluster on one machine"};
+  return {};
 }
 
 }  // namespace
@@ -147,7 +163,7 @@ std::optional<pb::Record> ShardMover::PlanOwnersWithArchive() {
     if (!std::exchange(turned_homes_, false)) return std::nullopt;
     std::set<NodeId> nodes = NodesWithHomes(state);
     nodes.insert(usable_.begin(), usable_.end());
-    return HomesRecord(state, nodes);
+    return HomesRecord(state, nodes, state.copies());
   }
   pb::Record record;
   for (const ShardId id : log_.AllShards()) {
@@ -165,6 +181,10 @@ std::optional<pb::Record> ShardMover::PlanOwnersWithArchive() {
     homes.add_shards(Raw(id));
     homes.add_owners(Raw(heir->node));
     homes.add_seconds(Raw(owner->node));
+    if (shard.home_third == NodeId{}) continue;
+    const auto former = shard.homes();
+    homes.add_thirds(Raw(*std::ranges::find_if(
+        former, [&](NodeId home) { return home != heir->node && home != owner->node; })));
   }
   turned_homes_ |= record.has_homes();
   return record.has_homes() ? std::optional(record) : std::nullopt;
@@ -219,11 +239,7 @@ std::optional<pb::Record> ShardMover::PlanNewHomes(const std::set<NodeId>& usabl
       std::erase_if(nodes, [&state](NodeId node) { return state.nodes.at(node).draining; });
   const std::size_t stayers = nodes.size();
   nodes.insert(usable.begin(), usable.end());
-  const Spacing spacing(state, nodes);
-  const auto too_close = [&](const ShardEntry& shard) {
-    return !founding && spacing.CanImprove(shard.home_owner, shard.home_second);
-  };
-  if (leavers == 0 && nodes.size() == stayers && std::ranges::none_of(state.shards, too_close))
+  if (leavers == 0 && nodes.size() == stayers && !HomesCanImprove(state, nodes))
     return std::nullopt;
   if (AwaitSecondMachine(state, nodes) && SpanMachines(state, NodesWithHomes(state)))
     return std::nullopt;
@@ -234,12 +250,12 @@ std::optional<pb::Record> ShardMover::PlanNewHomes(const std::set<NodeId>& usabl
       (founding && nodes.size() + drained < state.found.founders())) {
     return std::nullopt;
   }
-  pb::Record record = HomesRecord(state, nodes);
+  pb::Record record = HomesRecord(state, nodes, state.copies());
   if (record.homes().shards().empty()) return std::nullopt;
   return record;
 }
 
-Task<Status> ShardMover::Rebalance() {
+Task<Status> ShardMover::Rebalance(std::optional<std::size_t> copies) {
   // A node that has only just registered has yet to send its first heartbeat.
   const auto newcomer = [this](const auto& node) {
     return log_.state().InGoodStanding(node.second.member) && !node.second.draining &&
@@ -260,14 +276,19 @@ Task<Status> ShardMover::Rebalance() {
                     "only one machine has joined; start another, or found the cluster anew with "
                     "`founders = 1`");
   }
-  co_return (co_await appender_.Append(HomesRecord(log_.state(), usable_))).status();
+  if (copies) UPWELL_CO_TRY(CheckCopies(state, usable_, *copies));
+  pb::Record homes = HomesRecord(state, usable_, copies.value_or(state.copies()));
+  co_return (co_await appender_.Append(std::move(homes))).status();
 }
 
 std::int64_t ShardMover::ShardsMoving() const {
-  return std::ranges::count_if(log_.state().shards, [this](const ShardEntry& shard) {
+  const LogState& state = log_.state();
+  const std::size_t copies =
+      std::max(Spacing(state, usable_).RoomFor(state.copies()), kFewestCopies);
+  return std::ranges::count_if(state.shards, [&](const ShardEntry& shard) {
     const auto away = [&](NodeId home) { return usable_.contains(home) && !shard.Seats(home); };
-    return shard.write_set.size() != 2 || away(shard.home_owner) || away(shard.home_second) ||
-           shard.ServingCount() != 2;
+    return shard.write_set.size() != copies || std::ranges::any_of(shard.homes(), away) ||
+           std::cmp_not_equal(shard.ServingCount(), copies);
   });
 }
 

@@ -29,10 +29,11 @@ class ShardMover {
   // Whether this committer's work would not explain a late answer.
   bool at_ease() const { return at_ease_; }
 
-  // Gives the shards new homes among the nodes that are usable now.
-  Task<Status> Rebalance();
+  // Gives the shards new homes among the nodes that are usable now, and perhaps a new number of
+  // copies.
+  Task<Status> Rebalance(std::optional<std::size_t> copies);
 
-  // Shards that are not yet served by just the two nodes that should.
+  // Shards that are not yet served by just the nodes that should.
   std::int64_t ShardsMoving() const;
 
  private:

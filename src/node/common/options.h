@@ -48,6 +48,7 @@ struct NodeOptions {
 
   // These two count only on the node that finds the log empty.
   int founders = 2;  // Shards get their homes once this many nodes have registered.
+  int copies = 2;    // Of each shard of a new cluster.
   int shards = 0;    // Zero: eight for each founder, and at least 64.
 
   Duration failure_timeout = 1s;       // A node that is silent this long is replaced.

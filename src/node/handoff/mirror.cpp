@@ -16,6 +16,14 @@ constexpr Duration kLongestRest = 2s;
 constexpr int kLongestWarmingTimeouts = 600;
 constexpr int kLongestHandOverTimeouts = 120;
 
+// Its mirror would take the room of those that one failure makes owners.
+bool IsThirdInLine(const LogState& state, ShardId shard, MemberId member) {
+  const std::vector<Seat>& seats = state.shard(shard).write_set;
+  const auto own = std::ranges::find(seats, member, &Seat::member);
+  return state.copies() == kMostCopies &&
+         std::ranges::count(seats.begin(), own, pb::ROLE_SERVING, &Seat::role) >= 2;
+}
+
 }  // namespace
 
 Task<> Mirror::Run() {
@@ -25,7 +33,8 @@ Task<> Mirror::Run() {
     for (const ShardId shard : log_.SeatedShards()) {
       const MemberId owner = log_.state().shard(shard).Owner();
       if (owner != MemberId{} && owner != log_.self() &&
-          log_.SeatIn(shard)->role != pb::ROLE_LEAVING)
+          log_.SeatIn(shard)->role != pb::ROLE_LEAVING &&
+          !IsThirdInLine(log_.state(), shard, log_.self()))
         wanted[owner].insert(shard);
     }
     std::erase_if(feeds_, [&](const auto& feed) { return !wanted.contains(feed.first); });

@@ -168,7 +168,7 @@ Status Salvager::Explain(const Recipe& recipe, const Salvage& salvage) const {
                    "a write to {} is only on nodes that are down; `upwell lost` says which", cells);
     }
     return Error(Code::kDataLoss,
-                 "both copies of a write to {} are lost; write those cells again, drop them, or "
+                 "all copies of a write to {} are lost; write those cells again, drop them, or "
                  "see `upwell lost`",
                  cells);
   }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/scope.h"
+#include "placement/spacing.h"
 
 namespace upwell {
 namespace {
@@ -121,15 +122,15 @@ bool LogWitness::HasHeardEnough() const {
   if (has_members && !member_heard) return false;
   // Nodes that all have new addresses cannot find each other, so the archive's word must do.
   if (HasMoved() && membership_.archive_seen()) return true;
-  std::vector<NodeId> in_doubt;
+  const Spacing spacing(state, witnesses);
+  std::set<std::size_t> in_doubt;
   for (const NodeId node : witnesses) {
     if (const auto word = heard_.find(node); word == heard_.end() || !word->second)
-      in_doubt.push_back(node);
+      in_doubt.insert(spacing.MachineOf(node));
   }
-  const bool by_machine = SpansMachines(state);
-  return std::ranges::all_of(in_doubt, [&](NodeId node) {
-    return node == in_doubt.front() || (by_machine && state.ShareMachine(node, in_doubt.front()));
-  });
+  // In a smaller cluster, two failures leave commits with only two bookmarks.
+  const bool has_spares = spacing.machines().size() >= VotersFor(state.copies());
+  return in_doubt.size() < (has_spares ? state.copies() : kFewestCopies);
 }
 
 }  // namespace upwell

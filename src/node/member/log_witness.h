@@ -20,6 +20,7 @@ using WitnessMethod = PeerMethod<116, pb::Empty, pb::WitnessResponse>;
 // A commit is acknowledged once two machines have its bookmark. So a log has every such commit if
 // all machines but one have checked it against theirs. A disk that is empty or a copy proves
 // nothing. If that leaves more than one machine in doubt, all nodes and the archive must be heard.
+// With three copies, three machines have it, and two may be in doubt.
 class LogWitness {
  public:
   LogWitness(const LogView& log, const NodeOptions& options, Caller& caller, Follower& follower,

@@ -2,6 +2,7 @@
 
 #include "log/catalog_rules.h"
 #include "log/datasets.h"
+#include "log/panel.h"
 #include "node/access/access_control.h"
 
 namespace upwell {
@@ -11,12 +12,32 @@ constexpr Duration kLogMemberWait = 1s;  // Within the time that a client waits 
 constexpr int kHungDiskTimeouts = 5;     // Load alone may make a disk lag for a few.
 constexpr std::size_t kMaxLossesNamed = 16;
 
+// A note needs no answer from one that has ended.
+void ListNotaries(const LogState& state, pb::Voters& notaries) {
+  int needed = NoteQuorum(state.panel.seats_size());
+  for (const pb::Notary& seat : state.panel.seats()) {
+    const pb::Register& node = state.nodes.at(NodeId{seat.node()}).registration;
+    if (seat.ended()) {
+      --needed;
+    } else if (node.notary().token() == seat.token()) {
+      notaries.add_addresses(node.address());
+    }
+  }
+  notaries.set_needed(std::max(needed, 0));
+}
+
 }  // namespace
 
 Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const Call& call) {
   Answer<pb::StatusResponse> answer;
   pb::StatusResponse& status = answer.message;
-  if (log_.IsCommitter()) co_await ProbeLogMembers(status);
+  if (log_.IsCommitter()) {
+    co_await ProbeLogMembers(status);
+    ListNotaries(log_.state(), *status.mutable_notaries());
+  }
+  if (log_.InGoodStanding() && barriers_.ReachesLog() && pieces_.DiskHealth().ok() &&
+      pieces_.DiskLag() <= kHungDiskTimeouts * options_.failure_timeout)
+    status.set_fit_member(Raw(log_.self()));
   status.set_is_no_member(!log_.InGoodStanding());
   ReadGauges();
   status.mutable_counters()->insert(counters_.begin(), counters_.end());
@@ -56,11 +77,17 @@ Task<> StatusService::ProbeLogMembers(pb::StatusResponse& status) const {
     probes.push_back(Within(deadline, member.store->Barrier()));
   const auto answers = co_await WhenAll(std::move(probes));
   for (std::size_t i = 0; i < answers.size(); ++i) {
-    if (const auto& answer = answers[i]; answer && answer->ok()) continue;
+    if (const auto& answer = answers[i]; answer && answer->ok()) {
+      status.mutable_etcd()->add_addresses(log_members_[i].name);
+      continue;
+    }
     status.add_problems(fmt::format("the etcd member at {} does not answer", log_members_[i].name));
   }
+  if (!answers.empty()) status.mutable_etcd()->set_needed(answers.size() / 2 + 1);
   const auto damaged = co_await Within(deadline, log_store_.FindDamagedMembers());
   for (const std::string& name : damaged.value_or(std::vector<std::string>())) {
+    auto& sound = *status.mutable_etcd()->mutable_addresses();
+    sound.erase(std::remove(sound.begin(), sound.end(), name), sound.end());
     status.add_problems(
         fmt::format("the etcd member at {} has damaged data, and is outvoted; restart it", name));
   }

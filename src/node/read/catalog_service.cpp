@@ -26,6 +26,7 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
   map.set_cluster_id(state.found.cluster_id());
   map.set_life(state.found.life());
   map.set_level(Raw(state.level));
+  map.set_copies(state.copies());
   map.set_era(state.found.era());
   if (state.committer != MemberId{})
     map.set_committer_node(Raw(state.members.at(state.committer).node));

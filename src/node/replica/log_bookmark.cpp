@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <ranges>
+
 #include "base/sabotage.h"
 #include "base/scope.h"
 #include "base/status.h"
@@ -113,6 +115,7 @@ bool LogBookmark::IsOfThisLog() const {
 }
 
 void LogBookmark::OnBatch() {
+  if (log_.state().copies() == kMostCopies) thrice_through_ = log_.state().last_batch + 1;
   if (loaded_ && loaded_->batch == log_.state().last_batch) {
     batch_differs_ = loaded_->batch_checksum != log_.state().last_checksum;
     had_left_ = !log_.state().members.contains(MemberId{loaded_->member});
@@ -193,39 +196,49 @@ void LogBookmark::Hurry(std::uint64_t batch) {
 Task<> LogBookmark::AwaitSynced(Duration patience) {
   const std::uint64_t batch = log_.state().last_batch;
   Hurry(batch);
-  // A second is asked soon, so that one which has failed hardly holds up a commit.
-  std::size_t helpers = 1;
-  for (MonotonicTime widen_at = Now() + patience / 8; !IsNoted(batch);) {
+  // A log that is put back may say three copies, so three machines must know of any change to two.
+  const std::size_t places =
+      noted_thrice_ < thrice_through_ && !Sabotaged("two-bookmarks") ? kMostCopies : kFewestCopies;
+  // One more is asked soon, so that one which has failed hardly holds up a commit.
+  std::size_t helpers = places - 1;
+  for (MonotonicTime widen_at = Now() + patience / 8; !IsNoted(batch, places);) {
     AskHelpers(batch, helpers);
     co_await synced_.tried.Wait(widen_at);
     if (Now() < widen_at) continue;
     ++helpers;
     widen_at = Now() + patience;
   }
+  if (places == kMostCopies) noted_thrice_ = std::max(noted_thrice_, batch);
 }
 
-bool LogBookmark::AreApart(MemberId a, MemberId b, bool by_machine) const {
+bool LogBookmark::IsApart(MemberId member, std::span<const MemberId> others,
+                          bool by_machine) const {
   const LogState& state = log_.state();
-  if (a == b || !state.members.contains(a) || !state.members.contains(b)) return false;
-  return !by_machine || !state.ShareMachine(state.members.at(a).node, state.members.at(b).node);
+  return std::ranges::none_of(others, [&](MemberId other) {
+    return other == member || (by_machine && state.ShareMachine(state.members.at(member).node,
+                                                                state.members.at(other).node));
+  });
 }
 
 bool LogBookmark::IsStuck() const { return synced_.trying_since < Now() - kStuckAfter; }
 
-bool LogBookmark::IsNoted(std::uint64_t batch) {
+bool LogBookmark::IsNoted(std::uint64_t batch, std::size_t places) {
   const LogState& state = log_.state();
   std::erase_if(helpers_, [&](const auto& helper) {
     return !helper.second.asked && !state.members.contains(helper.first);
   });
-  std::vector<MemberId> noted;
-  if (synced_.saved_batch >= batch) noted.push_back(log_.self());
+  std::vector<MemberId> noted;  // One of each machine.
+  const auto is_apart = [&, by_machine = SpansMachines(state)](MemberId other) {
+    return IsApart(other, noted, by_machine);
+  };
+  if (synced_.saved_batch >= batch && state.members.contains(log_.self()))
+    noted.push_back(log_.self());
   for (const auto& [member, helper] : helpers_) {
-    if (helper.noted_batch >= batch && state.members.contains(member)) noted.push_back(member);
+    if (helper.noted_batch >= batch && state.members.contains(member) && is_apart(member))
+      noted.push_back(member);
   }
-  if (noted.empty()) return false;
-  const bool by_machine = SpansMachines(state);
-  const auto is_apart = [&](MemberId other) { return AreApart(noted.back(), other, by_machine); };
-  if (std::ranges::any_of(noted, is_apart)) return true;
+  if (noted.empty() && synced_.saved_batch < batch) return false;
+  if (noted.size() >= places) return true;
   const auto is_stuck = [&](MemberId member) {
     if (member == log_.self()) return IsStuck();
     const auto helper = helpers_.find(member);
@@ -240,19 +253,23 @@ bool LogBookmark::IsNoted(std::uint64_t batch) {
 void LogBookmark::AskHelpers(std::uint64_t batch, std::size_t count) {
   const LogState& state = log_.state();
   const bool by_machine = SpansMachines(state);
-  std::vector<MemberId> members;
-  for (const auto& [id, member] : state.members) {
-    if (id != log_.self() && state.InGoodStanding(id)) members.push_back(id);
-  }
-  count = std::min(count, members.size());
   const std::set<MemberId>& relays = tree_.place().all_relays;
-  const auto last = members.begin() + static_cast<std::ptrdiff_t>(count);
-  std::ranges::partial_sort(members, last, std::greater(), [&](MemberId member) {
-    return std::tuple(AreApart(log_.self(), member, by_machine), relays.contains(member),
-                      helpers_[member].noted_batch, ~Raw(member));
-  });
-  members.resize(count);
-  for (const MemberId member : members) {
+  std::vector<std::tuple<bool, std::uint64_t, std::uint64_t>> ranked;
+  for (const auto& [id, member] : state.members) {
+    if (id != log_.self() && state.InGoodStanding(id))
+      ranked.emplace_back(!relays.contains(id), ~helpers_[id].noted_batch, Raw(id));
+  }
+  std::ranges::sort(ranked);
+  std::vector<MemberId> members;
+  if (state.members.contains(log_.self())) members.push_back(log_.self());
+  std::vector<MemberId> neighbours;  // Of those, so they come last.
+  for (const auto& [follows, lag, id] : ranked) {
+    if (members.size() > count) break;
+    (IsApart(MemberId{id}, members, by_machine) ? members : neighbours).push_back(MemberId{id});
+  }
+  std::erase(members, log_.self());
+  members.insert(members.end(), neighbours.begin(), neighbours.end());
+  for (const MemberId member : members | std::views::take(count)) {
     Helper& helper = helpers_[member];
     if (std::max(helper.noted_batch, helper.refused_batch) < batch &&
         !std::exchange(helper.asked, true))

@@ -52,9 +52,9 @@ class LogBookmark {
   // Moves the bookmark along with the log. Requires that `Check` passed.
   Task<> Run();
 
-  // Waits until the log's present end is in synced bookmarks on two machines, or on two nodes if
-  // the cluster has one machine. If only one is up with a disk that works, that will do. It asks
-  // one more member whenever `patience` runs out.
+  // Waits until the log's present end is in synced bookmarks on as many machines as a shard has
+  // copies, or on as many nodes if the cluster has one machine. If fewer are up with a disk that
+  // works, those will do. It asks one more member whenever `patience` runs out.
   Task<> AwaitSynced(Duration patience);
   Answered<BookmarkMethod> Note(const pb::BookmarkRequest& request);
 
@@ -78,9 +78,10 @@ class LogBookmark {
   };
 
   bool IsOfThisLog() const;
-  bool AreApart(MemberId a, MemberId b, bool by_machine) const;
+  // Requires members that are not gone.
+  bool IsApart(MemberId member, std::span<const MemberId> others, bool by_machine) const;
   bool IsStuck() const;
-  bool IsNoted(std::uint64_t batch);
+  bool IsNoted(std::uint64_t batch, std::size_t places);
   void AskHelpers(std::uint64_t batch, std::size_t count);
   Task<> Ask(MemberId member);
   void Hurry(std::uint64_t batch);
@@ -101,7 +102,9 @@ class LogBookmark {
   bool batch_differs_ = false;
   bool had_left_ = false;
   bool is_copy_ = false;
-  std::int64_t next_slot_ = 0;  // Never the one that holds the newest place.
+  std::int64_t next_slot_ = 0;        // Never the one that holds the newest place.
+  std::uint64_t thrice_through_ = 0;  // The batch after the last that left three copies.
+  std::uint64_t noted_thrice_ = 0;
   Track written_;
   Track synced_;
   std::map<MemberId, Helper> helpers_;

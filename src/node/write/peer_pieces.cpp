@@ -50,8 +50,7 @@ Task<Status> PeerPieces::Fetch(ShardId shard, std::span<Wanted> wanted, bool* me
   }
   co_return Error(
       Code::kDataLoss,
-      "both copies of a write to chunk {} are lost; write the whole chunk again, or drop it",
-      chunk);
+      "all copies of a write to chunk {} are lost; write the whole chunk again, or drop it", chunk);
 }
 
 // A busy node is worth a long wait, but a dead one would hold up the commits that need the copy.

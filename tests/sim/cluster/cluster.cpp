@@ -20,7 +20,11 @@ Cluster::Cluster(World& world, SimSources& files, ClusterSettings settings)
     TraceBatch(log.last_batch(), batch);
     pb::Batch parsed;
     parsed.ParseFromString(batch);
-    for (const pb::Record& record : parsed.records()) has_pulsed |= record.pulse().position() != 0;
+    for (const pb::Record& record : parsed.records()) {
+      has_pulsed |= record.pulse().position() != 0;
+      if (record.has_move() || record.has_expel() || record.has_register_member())
+        ++changes_of_roles;
+    }
     log_grew.NotifyAll();
   };
   for (int i = 0; i < settings_.node.founders; ++i) AddMachine();
@@ -33,7 +37,9 @@ Cluster::~Cluster() {
 Machine& Cluster::AddMachine() {
   Machine& machine = machines.emplace_back(world_, machines.size());
   machine.shared_name = settings_.node.machine;
-  if (settings_.nodes_in_pairs) machine.shared_name = fmt::format("m{}", (machine.index + 1) / 2);
+  const std::size_t place = settings_.nodes_in_pairs ? (machine.index + 1) / 2 : machine.index;
+  if (settings_.nodes_in_pairs) machine.shared_name = fmt::format("m{}", place);
+  if (settings_.racks > 0) machine.rack = fmt::format("r{}", place % settings_.racks);
   machine.disk.on_durable = [this, &machine](std::span<const std::byte> written) {
     if (on_durable) on_durable(machine, written);
   };

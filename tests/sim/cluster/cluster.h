@@ -20,6 +20,7 @@ struct ClusterSettings {
   double clock_drift = 0;  // Each clock's rate is within this of the world's.
   // After the first, which is never drained, each two nodes say that they share a machine.
   bool nodes_in_pairs = false;
+  int racks = 0;  // The machines are dealt out to this many.
 };
 
 struct Machine {
@@ -72,6 +73,7 @@ class Cluster {
   std::deque<Machine> machines;
   Signal log_grew;
   bool has_pulsed = false;
+  std::int64_t changes_of_roles = 0;
   std::function<void(const Machine&, std::span<const std::byte>)> on_durable;
 
  private:

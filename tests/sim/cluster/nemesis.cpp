@@ -24,6 +24,8 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
       {"add-node", &Nemesis::AddNode, Severity::kMild},
       {"drain", &Nemesis::Drain, Severity::kMild},
       {"rebalance", &Nemesis::Rebalance, Severity::kMild},
+      {"rebalance --copies", &Nemesis::ChangeCopies, Severity::kMild},
+      {"failures together", &Nemesis::FailTogether, Severity::kMild},
       {"flush", &Nemesis::Flush, Severity::kMild},
       {"repair", &Nemesis::Repair, Severity::kMild},
       {"lost --accept", &Nemesis::AcceptLosses, Severity::kReckless},
@@ -64,6 +66,9 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
   if (!mild() && node.founders >= 4 && dice_.Chance(0.3))
     faults_.insert(faults_.end(), 1 + faults_.size() / 2,
                    {"isolation with a notary", &Nemesis::IsolateWithNotary});
+  if (node.copies == 3)
+    faults_.insert(faults_.end(), 1 + faults_.size() / 2,
+                   {"failures together", &Nemesis::FailTogether});
   if (setup.disaster == Disaster::kRestore) faults_.push_back({"backup", &Nemesis::BackUp});
   if (reckless()) {
     testbed.witness.data_may_seem_lost = true;

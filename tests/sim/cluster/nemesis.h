@@ -62,6 +62,12 @@ class Nemesis {
   Task<> AcceptLosses(Machine& victim);
   Task<> Evict(Machine& victim);
 
+  // In nemesis_copies.cpp.
+  Task<> ChangeCopies(Machine& victim);
+  Task<> FailTogether(Machine& victim);
+  // With the other nodes of its machine. It may wipe their disks.
+  Task<> Fail(std::vector<Machine*> nodes);
+
   // In nemesis_sickness.cpp.
   Duration SicknessLength();
   Task<> SlowProcessor(Machine& victim);
@@ -74,6 +80,7 @@ class Nemesis {
   Task<> FreezeAll(std::vector<Process*> processes, Duration length);
 
   // In nemesis_devices.cpp.
+  Task<> CutOff(const std::vector<std::string>& side, Duration at_least = {});
   Task<> Isolate(Machine& victim);
   Task<> IsolateWithNotary(Machine& victim);
   Task<> LoseDatagrams(Machine& victim);

@@ -71,28 +71,30 @@ Task<> Nemesis::CutFor(Links links, Duration at_least) {
   co_await Sleep(std::max(at_least, FaultLength()));
 }
 
+Task<> Nemesis::CutOff(const std::vector<std::string>& side, Duration at_least) {
+  Trace("cuts off {}", side);
+  return CutFor(Between(side, Hosts()), at_least);
+}
+
 Task<> Nemesis::Isolate(Machine& victim) {
   if (!mild() && dice_.Chance(0.2)) return CutFor(Between({victim.host}, {SimLogStore::kHost}));
   std::vector side{victim.host};
   if (!mild() && dice_.Chance(0.3)) side.push_back(dice_.Pick(workload_.processes())->host());
-  Trace("cuts off {}", side);
-  return CutFor(Between(side, Hosts()));
+  return CutOff(side);
 }
 
 // The two may be most of the panel, and have readers on their side.
 Task<> Nemesis::IsolateWithNotary(Machine& victim) {
   const std::vector side{victim.host, dice_.Pick(cluster_.machines).host};
-  Trace("cuts off {}", side);
   Scope cut;
-  cut.Spawn(CutFor(Between(side, Hosts()), 4s));
+  cut.Spawn(CutOff(side, 4s));
   while (!co_await cut.Join(Now() + 200ms)) workload_.Burst();
 }
 
 Task<> Nemesis::Partition(Machine& /*victim*/) {
   std::vector<std::string> side = Hosts();
   std::erase_if(side, [this](const std::string&) { return dice_.Chance(0.5); });
-  Trace("cuts off {}", side);
-  return CutFor(Between(side, Hosts()));
+  return CutOff(side);
 }
 
 Task<> Nemesis::CutOneWay(Machine& victim) {

@@ -107,7 +107,12 @@ Setup ChooseSetup(Dice& dice) {
   NodeOptions& node = setup.cluster.node;
   node.limits.layout_quiet = dice.OneOf<Duration>({0s, 100ms});
   node.limits.parity.least_pack_bytes = dice.OneOf<std::int64_t>({1, 1, 512, kMiB});
-  if (dice.Chance(0.375)) {
+  if (dice.Chance(0.25)) {
+    node.copies = 3;
+    node.founders = dice.OneOf({3, 5, 5, 6, 7});
+    setup.cluster.racks = dice.OneOf({0, 0, 5});
+  }
+  if (dice.Chance(node.copies == 3 ? 0.6 : 0.375)) {
     setup.severity = dice.OneOf({Severity::kMild, Severity::kReckless, Severity::kReckless});
   }
   if (setup.severity == Severity::kMild) {

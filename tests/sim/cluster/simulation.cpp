@@ -14,8 +14,8 @@ void Announce(Testbed& testbed, const Setup& setup) {
   const char* severity = std::array{"mild", "harsh", "reckless"}.at(Raw(setup.severity));
   const char* scale = std::array{"small", "many", "large"}.at(Raw(setup.scale));
   testbed.witness.outcomes[fmt::format("run: {}, {} chunks", severity, scale)] = 1;
-  Trace("{}: {} nodes, {} shards, {} chunks, memory {}, disk {}, timeout {} s", severity,
-        node.founders, node.shards, scale, node.memory_bytes, node.disk_bytes,
+  Trace("{}: {} nodes, {} copies, {} shards, {} chunks, memory {}, disk {}, timeout {} s", severity,
+        node.founders, node.copies, node.shards, scale, node.memory_bytes, node.disk_bytes,
         Seconds(node.failure_timeout));
 }
 

@@ -88,6 +88,16 @@ Task<> Testbed::Administer(pb::AdminRequest request) {
     if (progress.ok() && progress->done) co_return;
     last_news_ = progress.ok() ? fmt::format("{} shards are left", progress->shards_left)
                                : progress.status().message();
+    if (last_news_.find("rebalance --copies 2") != std::string::npos) (void)co_await SetCopies(2);
+  }
+}
+
+Task<Status> Testbed::SetCopies(int copies) {
+  pb::AdminRequest request;
+  request.set_copies(copies);
+  for (;;) {
+    UPWELL_CO_LET(progress, co_await upwell::Administer(client, request));
+    if (progress.done) co_return Status();
   }
 }
 
@@ -142,8 +152,12 @@ bool Testbed::IsWhole(const ClusterStatus& status) {
   bool whole = status.shards > 0 && status.shards_with_one_copy == 0 &&
                status.shards_on_one_machine == 0 && status.shards_with_no_copy == 0 &&
                status.shards_moving == 0;
+  std::set<std::string> names;
+  int nodes = 0;
   for (const Machine& machine : cluster.machines) {
     if (machine.drained) continue;
+    names.insert(machine.shared_name.empty() ? machine.host : machine.shared_name);
+    ++nodes;
     const NodeStatus* node = NewestAt(status.nodes, machine.address, &NodeStatus::address);
     if (node == nullptr) {
       last_news_ += fmt::format("; {} is not listed", machine.host);
@@ -156,7 +170,9 @@ bool Testbed::IsWhole(const ClusterStatus& status) {
     }
     whole = false;
   }
-  return whole;
+  if (status.shards_short_of_copies == 0) return whole;
+  last_news_ += fmt::format("; {} are short of copies", status.shards_short_of_copies);
+  return whole && (names.size() > 1 ? std::ssize(names) : nodes) < status.copies;
 }
 
 Task<> Testbed::AwaitWhole() {

@@ -22,6 +22,8 @@ class Testbed {
   bool IsListed(const Machine& machine);
   // One try, into the same place each time.
   Task<Status> BackUp();
+  // Until it is done or fails.
+  Task<Status> SetCopies(int copies);
   // Adds it to `draining`.
   void WillDrain(Machine& machine);
 
@@ -29,7 +31,7 @@ class Testbed {
   Task<> Flush();
   Task<> Rebalance();
   Task<> Drain(Machine& machine);
-  // Until every node that is not drained is up and untroubled, and every shard rests on two.
+  // Until every node that is not drained is up and untroubled, and every shard has its copies.
   Task<> AwaitWhole();
   Task<> OpenArrays();
 

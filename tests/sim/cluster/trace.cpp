@@ -38,8 +38,9 @@ std::string DescribeRecord(const pb::Record& record) {
     case pb::Record::kGone:
       return fmt::format("gone {}", record.gone());
     case pb::Record::kHomes:
-      return fmt::format("homes of {}: {} and {}", record.homes().shards(), record.homes().owners(),
-                         record.homes().seconds());
+      return fmt::format("homes of {}: {}, {} and {}; copies {}", record.homes().shards(),
+                         record.homes().owners(), record.homes().seconds(), record.homes().thirds(),
+                         record.homes().copies());
     case pb::Record::kDrain:
       return fmt::format("drain node {}, done {}", record.drain().node(), record.drain().done());
     case pb::Record::kQuarantine:

@@ -10,16 +10,16 @@
 namespace upwell {
 namespace {
 
-std::vector<NodeId> Nodes(int count) {
-  std::vector<NodeId> nodes;
-  for (int node = 1; node <= count; ++node) nodes.push_back(NodeId(node));
+std::set<NodeId> Nodes(int count) {
+  std::set<NodeId> nodes;
+  for (int node = 1; node <= count; ++node) nodes.insert(NodeId(node));
   return nodes;
 }
 
 // Gives the number of shards whose owner changed.
-int Rehome(TestLog& log, const std::vector<NodeId>& nodes) {
+int Rehome(TestLog& log, const std::set<NodeId>& nodes) {
   pb::Record record;
-  *record.mutable_homes() = PlanHomes(log.state(), nodes);
+  *record.mutable_homes() = PlanHomes(log.state(), nodes, 2);
   int moved = 0;
   for (int i = 0; i < record.homes().shards_size(); ++i) {
     moved +=
@@ -74,7 +74,7 @@ TEST(HomesTest, ANewNodeTakesOnlyItsShareAndADrainedOneGivesOnlyItsOwn) {
     EXPECT_EQ(Raw(log.state().shards[shard].home_owner), shard % 8 + 1);
   }
   EXPECT_EQ(Rehome(log, Nodes(9)), 8);
-  EXPECT_EQ(PlanHomes(log.state(), Nodes(9)).shards_size(), 0);
+  EXPECT_EQ(PlanHomes(log.state(), Nodes(9), 2).shards_size(), 0);
   EXPECT_EQ(Rehome(log, Nodes(8)), 8);
   for (const ShardEntry& shard : log.state().shards) EXPECT_NE(shard.home_owner, shard.home_second);
 }
@@ -89,7 +89,7 @@ TEST(HomesTest, HomesLieOnTwoMachinesAndANewNodeStillGetsItsShare) {
     log.Accept(record);
   }
   Rehome(log, Nodes(4));
-  EXPECT_EQ(PlanHomes(log.state(), Nodes(4)).shards_size(), 0);
+  EXPECT_EQ(PlanHomes(log.state(), Nodes(4), 2).shards_size(), 0);
   for (const int count : {8, 9}) {
     Rehome(log, Nodes(count));
     std::map<NodeId, int> owned;
@@ -105,19 +105,18 @@ TEST(HomesTest, CopiesLieInDifferentRacksAlsoAfterAFailure) {
   TestLog log(64);
   for (int node = 1; node <= 7; ++node) log.Register(node, node <= 3 ? "east" : "west");
   Rehome(log, Nodes(7));
-  const std::vector<NodeId> all = Nodes(7);
-  std::set<NodeId> usable(all.begin(), all.end());
+  std::set<NodeId> usable = Nodes(7);
   for (const int failed : {0, 2}) {
     usable.erase(NodeId(failed));
     Converge(log, usable);
     for (const ShardEntry& shard : log.state().shards) {
       ASSERT_EQ(shard.write_set.size(), 2);
-      EXPECT_FALSE(ShareRack(log.state(), shard.write_set[0].node, shard.write_set[1].node));
+      EXPECT_NE(Raw(shard.write_set[0].node) <= 3, Raw(shard.write_set[1].node) <= 3);
       EXPECT_TRUE(usable.contains(shard.write_set[0].node) &&
                   usable.contains(shard.write_set[1].node));
     }
   }
-  Converge(log, {all.begin(), all.end()});
+  Converge(log, Nodes(7));
   for (const ShardEntry& shard : log.state().shards)
     EXPECT_EQ(shard.write_set[0].node, shard.home_owner);
 }
