@@ -22,6 +22,7 @@ import harness
 import nemesis
 from buckets import Endpoint
 from clocks import Clocks
+from doubles import DOUBLE_CUT, DOUBLE_FAULTS
 from harness import LocalCluster, upwell
 from history import Recorder
 from load import PATIENCE_S, Load
@@ -86,6 +87,8 @@ def campaign(
         settings["sources"] = sources
     if bucket := set(faults) & set(BUCKET_SWAPS) and Endpoint():
         settings["archive"], restore = bucket.location, False
+    if set(faults) & {*DOUBLE_FAULTS, DOUBLE_CUT}:
+        settings["copies"] = 3
     if old:
         harness.BINARY = old / "build" / "upwell"
     clocks = any("freeze" in fault for fault in faults) and Clocks(directory / "clocks")
@@ -151,6 +154,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=2, help="each has every fault once")
     kinds = PORTABLE_FAULTS + nemesis.ISOLATED_FAULTS + BUCKET_SWAPS + MACHINE_FAULTS
+    kinds += [*DOUBLE_FAULTS, DOUBLE_CUT]
     parser.add_argument("--faults", nargs="+", choices=kinds, help="some run only by name")
     parser.add_argument("--timeout", type=float, default=3, help="of the clients, in seconds")
     parser.add_argument("--disaster", choices=nemesis.DISASTERS, help="comes last")
@@ -165,7 +169,7 @@ def main():
     choice, rng = args.faults or PORTABLE_FAULTS + nemesis.ISOLATED_FAULTS, random.Random(args.seed)
     if args.inside:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    elif set(choice) & set(nemesis.ISOLATED_FAULTS):
+    elif set(choice) & {*nemesis.ISOLATED_FAULTS, DOUBLE_CUT}:
         os.execlp("unshare", "unshare", "--net", "--mount", sys.executable, *sys.argv, "--inside")
     faults = [fault for _ in range(args.rounds) for fault in rng.sample(choice, len(choice))]
     if args.old:

@@ -14,13 +14,13 @@ from unittest import mock
 
 import harness
 import psutil
+from doubles import Doubles
 from harness import BINARY, LocalCluster, upwell, wait_until
 from load import READERS_GROUP
 from machines import Machines
 from swaps import DIRECTORY_SWAPS, Swaps
 
 PIDFD_GETFD = 438  # The system call.
-ETCD = ["etcd-1", "etcd-2", "etcd-3"]
 PROCESS_FAULTS = [
     *("kill_node", "kill_committer", "kill_two_nodes", "kill_etcd", "kill_two_etcd"),
     *("kill_everything", "kill_while_joining", "pause_node", "pause_committer", "pause_etcd"),
@@ -95,13 +95,17 @@ def sockets_of(pid, spared):
     os.close(process)
 
 
-class Nemesis(Swaps, Machines):
+class Nemesis(Swaps, Machines, Doubles):
     def __init__(self, cluster, load, rng):
         self.cluster, self.load, self.rng = cluster, load, rng
         self.victims = []
 
     def nodes(self):
         return [name for name in self.cluster.processes() if name.startswith("node")]
+
+    def etcd(self):
+        plan = json.loads((self.cluster.dir / "cluster.json").read_text())
+        return [f"etcd-{number + 1}" for number in range(len(plan["etcd"]))]
 
     def pick(self, count=1, among=None):
         self.victims += (names := self.rng.sample(among or self.nodes(), count))
@@ -168,10 +172,10 @@ class Nemesis(Swaps, Machines):
         self.crash(self.pick(2))
 
     def kill_etcd(self):
-        self.crash(self.pick(1, ETCD))
+        self.crash(self.pick(1, self.etcd()))
 
     def kill_two_etcd(self):
-        self.crash(self.pick(2, ETCD))
+        self.crash(self.pick(2, self.etcd()))
 
     def kill_everything(self):
         self.crash(self.cluster.processes())
@@ -206,7 +210,7 @@ class Nemesis(Swaps, Machines):
         self.pause(self.committer())
 
     def pause_etcd(self):
-        self.pause(self.pick(self.rng.randint(1, 3), ETCD))
+        self.pause(self.pick(self.rng.randint(1, 3), self.etcd()))
 
     def pause_writers(self):
         """Their writes are left half sent, over a failover."""
@@ -242,7 +246,7 @@ class Nemesis(Swaps, Machines):
         """Pauses, crashes and restarts overlap, with no time to recover between them."""
         with contextlib.ExitStack() as stack:
             for _ in range(20):
-                victim = self.rng.choice(self.nodes() + ETCD)
+                victim = self.rng.choice(self.nodes() + self.etcd())
                 with contextlib.suppress(ProcessLookupError):
                     if (pid := self.cluster.pid(victim)) and self.rng.random() < 0.5:
                         os.kill(pid, signal.SIGKILL)
@@ -261,7 +265,7 @@ class Nemesis(Swaps, Machines):
             shutil.rmtree(disk)
 
     def wipe_etcd_disk(self):
-        with self.down(self.pick(1, ETCD)) as disk:
+        with self.down(self.pick(1, self.etcd())) as disk:
             shutil.rmtree(disk)
 
     def restore_old_disk(self):
@@ -270,13 +274,13 @@ class Nemesis(Swaps, Machines):
         self.mend()
 
     def restore_old_etcd_disk(self):
-        self.roll_back(victim := self.pick(1, ETCD), victim)
+        self.roll_back(victim := self.pick(1, self.etcd()), victim)
         self.linger()
         self.mend()
 
     def restore_old_etcd_disk_in_outage(self):
         """Only two members know the latest commits, and one of those gets an old disk back."""
-        behind, victim, other = self.pick(3, ETCD)
+        behind, victim, other = self.pick(3, self.etcd())
         self.cluster.kill(behind)
         self.roll_back([victim], [victim])
         self.crash([other])
@@ -529,8 +533,8 @@ class IsolatedNemesis(Nemesis):
     def group(self, name):
         return os.stat(f"/proc/{self.cluster.pid(name)}").st_gid
 
-    def separate_groups(self):
-        for name in self.nodes():
+    def separate_groups(self, names=None):
+        for name in names or self.nodes():
             others = [self.group(other) for other in self.cluster.processes() if other != name]
             if self.group(name) in [os.getgid(), *others]:
                 self.cluster.kill(name, number=signal.SIGTERM)
@@ -566,7 +570,7 @@ class IsolatedNemesis(Nemesis):
     def isolate(self, names, wait=None, **options):
         """Clients still reach both sides."""
         others = [name for name in self.nodes() if name not in names]
-        self.sever((names, others + ETCD), (others, names), wait=wait, **options)
+        self.sever((names, others + self.etcd()), (others, names), wait=wait, **options)
 
     def cut_node(self):
         self.separate_groups()
@@ -631,10 +635,8 @@ class IsolatedNemesis(Nemesis):
         # Or a request that is waiting at a peer would bring it the news.
         calls = psutil.Process(self.cluster.pid(victim)).net_connections()
         ends = ",".join(f"{one.raddr.port} . {one.laddr.port}" for one in calls if one.raddr)
-        answers = (
-            f"tcp sport {self.ports(others + ETCD)} tcp sport . tcp dport {{{ends}}} counter drop;"
-        )
-        self.sever(([victim], others + ETCD), wait=die, rules=[refusal, answers])
+        answers = f"tcp sport {self.ports(others + self.etcd())} tcp sport . tcp dport {{{ends}}} counter drop;"
+        self.sever(([victim], others + self.etcd()), wait=die, rules=[refusal, answers])
 
     def split(self):
         self.separate_groups()
@@ -642,7 +644,7 @@ class IsolatedNemesis(Nemesis):
 
     def cut_from_etcd(self):
         self.separate_groups()
-        self.sever((self.committer(), ETCD))
+        self.sever((self.committer(), self.etcd()))
 
     def cut_readers(self):
         """They hold cells, and reach neither nodes nor notaries."""

@@ -42,7 +42,7 @@ if(UPWELL_SABOTAGE)
           skip-missing-piece
           skip-second-round
           skip-sync
-          third-copy-serves-at-once
+          three-notaries
           trust-old-cover
           unknown-as-unavailable)
     add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --catch ${bug})

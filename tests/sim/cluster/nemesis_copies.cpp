@@ -15,10 +15,14 @@ Task<> Nemesis::FailTogether(Machine& victim) {
   if (damaged_ != nullptr && !reckless()) co_return;
   const Result<ClusterStatus> status = co_await GetStatus(testbed_.client);
   // Its word holds only until something else happens.
-  if (!status.ok() || status->spare_failures == 0 || changes != cluster_.changes_of_roles ||
+  if (!status.ok() || changes != cluster_.changes_of_roles ||
       (damaged_ != nullptr && !reckless())) {
     co_return;
   }
+  // A mild run has waited until the cluster is whole, so there it may not say less either.
+  const bool owes_two = mild() && status->copies == 3 && Staying() >= 5;
+  const int count = owes_two ? 2 : status->spare_failures;
+  if (count == 0) co_return;
   std::set<std::string> racks;
   for (const NodeStatus& node : status->nodes) {
     if (node.state == "up") racks.insert(node.rack);
@@ -27,11 +31,11 @@ Task<> Nemesis::FailTogether(Machine& victim) {
   bool takes_rack = mild() && racks.size() >= 5;
   std::vector<Machine*> left;
   for (Machine& machine : cluster_.machines) left.push_back(&machine);
-  ++testbed_.witness.outcomes[fmt::format("failures together: {}{}", status->spare_failures,
-                                          takes_rack ? ", with a rack" : "")];
+  ++testbed_.witness
+        .outcomes[fmt::format("failures together: {}{}", count, takes_rack ? ", with a rack" : "")];
   damaged_ = &victim;
   Scope failures;
-  for (int i = 0; i < status->spare_failures; ++i, takes_rack = false) {
+  for (int i = 0; i < count; ++i, takes_rack = false) {
     const Machine& first = i == 0 ? victim : *dice_.Pick(left);
     const auto fails = [&](const Machine* other) {
       return other == &first || (takes_rack && other->rack == first.rack) ||

@@ -45,6 +45,7 @@ TEST(Simulation, ReachesEveryTierAndEveryBackgroundJob) {
                                   "snapshot read: ok",
                                   "stream: ok",
                                   "revocations",
+                                  "failures together: 2",
                                   "recovery: ok",
                                   "backup: ok",
                                   "restores of a backup",

@@ -289,6 +289,9 @@ class RecordMaker {
         record.mutable_homes()->add_shards(Shard());
         record.mutable_homes()->add_owners(Node());
         record.mutable_homes()->add_seconds(Node());
+        for (auto thirds = Below(3); thirds > 0; --thirds)
+          record.mutable_homes()->add_thirds(Node());
+        if (Below(2) == 0) record.mutable_homes()->set_copies(Below(5));
         break;
       case pb::Record::kDrain:
         record.mutable_drain()->set_node(Node());

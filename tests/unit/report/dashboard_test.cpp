@@ -18,14 +18,34 @@ using ::testing::StartsWith;
 ClusterStatus TwoNodes() {
   return {.nodes = {{.id = 1, .pid = 11, .state = "up", .counters = {{"reads", 100}}},
                     {.id = 2, .pid = 12, .state = "up", .counters = {{"reads", 100}}}},
-          .shards = 8};
+          .shards = 8,
+          .shortage = Shortage::kMachines};
 }
 
 TEST(Health, SaysWhenAllIsWell) {
   const Health health = Judge(TwoNodes());
   EXPECT_TRUE(health.healthy);
   EXPECT_THAT(health.sentences,
-              ElementsAre(StartsWith("The data is safe"), HasSubstr("every acknowledged write")));
+              ElementsAre(StartsWith("The data is safe"),
+                          "It cannot take the failure of another machine, since writes need two.",
+                          HasSubstr("every acknowledged write")));
+}
+
+TEST(Health, AMissingThirdCopyIsSafeButNotHealthy) {
+  ClusterStatus status = TwoNodes();
+  status.copies = 3;
+  status.shards_short_of_copies = 8;
+  const Health health = Judge(status);
+  EXPECT_TRUE(health.safe);
+  EXPECT_FALSE(health.healthy);
+  EXPECT_THAT(health.sentences.front(), HasSubstr("8 of 8 shards lack their third copy"));
+}
+
+TEST(Health, NamesNodesForWhichNoShardIsLeft) {
+  ClusterStatus status = TwoNodes();
+  status.shards = status.nodes[0].shards_owned = 1;
+  EXPECT_THAT(Judge(status).sentences, Contains(StartsWith("Node 2 owns no shard")));
+  EXPECT_THAT(StatusJson(status), HasSubstr(R"("nodes_without_work":[2])"));
 }
 
 TEST(Health, SaysWhatIsMissingAndWhatIsBehind) {
