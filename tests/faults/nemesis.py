@@ -635,8 +635,9 @@ class IsolatedNemesis(Nemesis):
         # Or a request that is waiting at a peer would bring it the news.
         calls = psutil.Process(self.cluster.pid(victim)).net_connections()
         ends = ",".join(f"{one.raddr.port} . {one.laddr.port}" for one in calls if one.raddr)
-        answers = f"tcp sport {self.ports(others + self.etcd())} tcp sport . tcp dport {{{ends}}} counter drop;"
-        self.sever(([victim], others + self.etcd()), wait=die, rules=[refusal, answers])
+        others += self.etcd()
+        answers = f"tcp sport {self.ports(others)} tcp sport . tcp dport {{{ends}}} counter drop;"
+        self.sever(([victim], others), wait=die, rules=[refusal, answers])
 
     def split(self):
         self.separate_groups()
