@@ -177,6 +177,7 @@ Task<Status> Membership::Found(bool directory_is_used) {
   found->set_cluster_id(runtime_.Random());
   found->set_shard_count(options.shards > 0 ? options.shards : DefaultShardCount(options.founders));
   found->set_founders(options.founders);
+  if (options.copies == kMostCopies) found->set_copies(kMostCopies);
   const auto outcome = co_await appender_.Append(std::move(record));
   if (log_.state().founded()) co_return Status();
   co_return outcome.ok() ? outcome->status : outcome.status();
