@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/copies.h"
 #include "base/status.h"
 #include "cli/commands.h"
 #include "config/config_file.h"
@@ -19,6 +20,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// From this many machines on, two are often down together. See journal/three-copies.md.
+constexpr int kLargeCluster = 32;
+
 Status Init(const Arguments& arguments) {
   UPWELL_LET(tls, Blame("--tls", ParseSwitch(ValueOr(arguments, "tls", "on"))));
   Arguments texts = OnlySettings(arguments);
@@ -27,6 +31,16 @@ Status Init(const Arguments& arguments) {
                 {"etcd_dir", "/var/lib/upwell/etcd"},
                 {"credentials", "credentials/node"}});
   UPWELL_LET(settings, ParseSettings(texts));
+  // With fewer, third copies would cost as much, and two failures could still stop the cluster.
+  const bool can_spare_two =
+      std::min<std::size_t>(settings.etcd.size(), settings.node.founders) >= VotersFor(kMostCopies);
+  if (can_spare_two) texts.emplace("copies", "3");
+  if (settings.node.copies == kMostCopies) texts.emplace("founders", "3");
+  if (settings.etcd.size() < VotersFor(kMostCopies) &&
+      (texts.contains("copies") ? settings.node.copies == kMostCopies
+                                : settings.node.founders >= kLargeCluster)) {
+    fmt::print(stderr, "To outlast any two failures at once, name five machines in --etcd.\n");
+  }
   const bool ipv6 = IsIpv6Only(ParseAddress(settings.etcd.front())->host);
   texts.emplace("listen", ipv6 ? "[::]:7400" : "0.0.0.0:7400");
 
@@ -111,7 +125,7 @@ std::vector<Command> DeployCommands() {
       Required("archive"),
       {"--tls", "off trusts the network between clients and nodes; tokens still apply (on)"},
       {"--keep-access", "An earlier credentials/, whose authority and clients' tokens stay good"}};
-  for (const char* key : {"founders", "memory", "disk", "dir", "etcd_dir", "listen"}) {
+  for (const char* key : {"founders", "copies", "memory", "disk", "dir", "etcd_dir", "listen"}) {
     init_options.push_back(FindSetting(key)->option());
   }
   return {

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import tomllib
 
 import numpy as np
 import pytest
@@ -69,3 +70,21 @@ def test_a_number_that_cannot_be_kept_starts_nothing(tmp_path, flags):
     done = upwell("up", "--dir", tmp_path / "new", *flags.split(), check=False)
     assert done.returncode and "copies" in done.stderr
     assert not (tmp_path / "new").exists()
+
+
+@pytest.mark.parametrize(
+    ("members", "flags", "copies", "advises"),
+    [
+        (5, "--founders=64", 3, False),
+        (5, "--founders=64 --copies=2", 2, False),
+        (5, "--copies=3", 3, False),
+        (3, "--copies=3", 3, True),
+        (3, "--founders=64", 2, True),
+        (3, "--founders=8", 2, False),
+    ],
+)
+def test_init_chooses_three_where_etcd_can_spare_two(tmp_path, members, flags, copies, advises):
+    etcd = ",".join(f"127.0.0.{number + 1}:2379" for number in range(members))
+    done = upwell("init", tmp_path, "--etcd", etcd, "--archive", tmp_path / "a", *flags.split())
+    assert int(tomllib.loads((tmp_path / "upwell.toml").read_text()).get("copies", 2)) == copies
+    assert ("five machines" in done.stderr) == advises
