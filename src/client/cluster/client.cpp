@@ -139,7 +139,7 @@ void Client::NoteMapVersion(std::uint64_t version) {
 
 bool Client::FollowMap() {
   const MonotonicTime wanted_until = std::exchange(follow_until_, Now() + kFollowHold);
-  for (std::size_t place = 0; place < followed_.size(); ++place) {
+  for (std::size_t place = 0; place < std::min(view_->map()->copies(), followed_.size()); ++place) {
     if (followed_.at(place)) continue;
     followed_.at(place).emplace();
     Spawn(RunFollower(place));
@@ -314,7 +314,8 @@ Task<> Client::RunRefresh(Future<Status> outcome) {
   if (doubts) co_await CheckLogIfNodeWasBehind();
 }
 
-// The two keep to different machines, so that no one failure delays the news.
+// There is one for each copy, on different machines, so that no failure that the cluster outlasts
+// delays the news.
 Task<> Client::RunFollower(std::size_t place) {
   std::set<std::string> failed;
   while (Now() < follow_until_) {
@@ -323,19 +324,21 @@ Task<> Client::RunFollower(std::size_t place) {
       const auto node = std::ranges::find(map->nodes(), address, &ClusterMap::Node::address);
       return node != map->nodes().end() ? node->machine() : address;
     };
-    const std::string other = followed_.at(1 - place).value_or("");
+    followed_.at(place) = "";
     const std::vector<std::string> sources = MapSources(0);
-    const std::string other_machine = machine_of(other);
-    const bool one_machine = std::ranges::all_of(
-        map->nodes(), [&](const auto& node) { return node.machine() == other_machine; });
+    const bool one_machine = std::ranges::all_of(map->nodes(), [&](const auto& node) {
+      return node.machine() == map->nodes()[0].machine();
+    });
     const auto source = std::ranges::find_if(sources, [&](const std::string& address) {
-      return address != other && !failed.contains(address) &&
-             (one_machine || other.empty() || machine_of(address) != other_machine);
+      const auto is_beside = [&](const std::optional<std::string>& other) {
+        return other && !other->empty() &&
+               (one_machine ? address == *other : machine_of(address) == machine_of(*other));
+      };
+      return !failed.contains(address) && std::ranges::none_of(followed_, is_beside);
     });
     const MonotonicTime asked = Now();
     if (source == sources.end()) {
       failed.clear();
-      followed_.at(place) = "";
     } else {
       followed_.at(place) = *source;
       follows_well_ =

@@ -79,7 +79,7 @@ class Client {
   void DoubtMap();
   // Call with the version that came with an answer.
   void NoteMapVersion(std::uint64_t version);
-  // For the next moments, has two nodes send each new map as soon as they have it. Gives whether
+  // For the next moments, has a few nodes send each new map as soon as they have it. Gives whether
   // they were doing so already.
   bool FollowMap();
   // Follows the map until that or a node's standing may have changed, or for a short while.
@@ -139,8 +139,8 @@ class Client {
   bool connected_ = false;
   std::string seed_;  // Until it is left.
   MonotonicTime follow_until_ = MonotonicTime::min();
-  std::array<std::optional<std::string>, 2> followed_;  // The address of each follower that runs.
-  bool follows_well_ = false;                           // The last of their calls succeeded.
+  std::array<std::optional<std::string>, kMostCopies> followed_;  // By each follower that runs.
+  bool follows_well_ = false;  // The last of their calls succeeded.
   Signal news_;
   bool combines_ = true;
   MonotonicTime next_refresh_ = MonotonicTime::min();
