@@ -9,7 +9,7 @@ their partners' rack. Either way the loss of that rack lost acknowledged writes 
 **Cause.** Three places judged whether two copies were too close, and each knew a different part of the rule. New homes were planned only for a shared
 machine. A seat that existed was kept whatever its rack. `status` never looked at racks.
 
-**Fix.** `Spacing` in `placement/homes.h` ranks a pair of nodes by what they share: a machine, a kernel or a rack. Homes are planned anew, and a stand-in
+**Fix.** `Spacing` in `placement/spacing.h` ranks a pair of nodes by what they share: a machine, a kernel or a rack. Homes are planned anew, and a stand-in
 is replaced, whenever another node would rank better. `status` counts `shards_in_one_rack`, and is not safe while there are any.
 
 **Cost.** Such a change moves shards. While only one rack is up, `status` says that the data is at risk, and `--wait` waits. Writes go on then, since the manual

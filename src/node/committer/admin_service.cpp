@@ -171,6 +171,10 @@ Task<Result<pb::AdminResponse>> AdminService::AdvanceDrain(NodeId node) {
   checkpointer_.Want(emptied);
   if (!checkpointer_.Flushed(emptied)) co_return Progress(false, 0);
   UPWELL_CO_TRY(CheckNothingAwaited(state, node));
+  // It exits once it is drained, and the panel may need its word in order to be replaced.
+  if (state.InGoodStanding(entry->second.member) &&
+      std::ranges::count(state.panel.seats(), Raw(node), &pb::Notary::node) > 0)
+    co_return Progress(false, 0);
   UPWELL_CO_TRY(co_await LogDrained(node));
   co_return Progress(true, 0);
 }

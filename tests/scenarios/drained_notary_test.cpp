@@ -1,0 +1,24 @@
+// A node that is drained stays until no panel of notaries needs its word.
+#include <gtest/gtest.h>
+
+#include "scenarios/scenario.h"
+
+namespace upwell::sim {
+namespace {
+
+// Only they can say that their notaries have ended, and that counts only after some seconds.
+TEST(DrainedNotaries, LeaveNothingToWaitForJustAfterAReboot) {
+  Scenario scenario(Scenario::Nodes(5));
+  User& user = scenario.AddUser("user");
+  const std::vector<Machine*> seated = scenario.Notaries();
+  ASSERT_EQ(seated.size(), 3);
+  for (Machine& machine : scenario.cluster.machines) scenario.cluster.Reboot(machine, 10ms);
+  scenario.AwaitWhole();
+  for (Machine* machine : {seated[1], seated[2]})
+    scenario.world.Run(scenario.testbed.Drain(*machine));
+  EXPECT_EQ(scenario.Await(scenario.Write(user, scenario.whole_step)).message(), "");
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+}  // namespace
+}  // namespace upwell::sim
