@@ -358,6 +358,22 @@ TEST_F(Notaries, TheyDoNotSpeakForAStepThatIsBeingWritten) {
   EXPECT_EQ(scenario.Total("notes"), notes);
 }
 
+TEST_F(Notaries, AMemberThatLagsTakesABarrierForAStepThatIsBeingWritten) {
+  Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
+  scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
+  Box box = ChunkAwayFrom({committer});
+  box[0] = {2, 3};
+  TimeRead(box);
+  Lag(scenario.Keepers(box[1].start / 2, box[2].start / 2));
+  Write(box);
+  const Future<Status> read = scenario.Read(*reader, box);
+  world.RunFor(10ms);
+  EXPECT_FALSE(read.ready());
+  scenario.Release();
+  EXPECT_EQ(scenario.Await(read).message(), "");
+  EXPECT_EQ(Finish(), "");
+}
+
 TEST_F(Notaries, ARestartOfAllForgetsNoOverwrite) {
   Fetch(chunk);
   reader->process.Freeze();

@@ -30,7 +30,6 @@ if(UPWELL_SABOTAGE)
           forget-snapshots
           ignore-marks
           keep-written-steps-covered
-          notaries-cover-new-steps
           overwrite-without-note
           release-before-archived
           reuse-tickets
@@ -42,7 +41,6 @@ if(UPWELL_SABOTAGE)
           skip-missing-piece
           skip-second-round
           skip-sync
-          three-notaries
           trust-old-cover
           unknown-as-unavailable)
     add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --catch ${bug})

@@ -91,6 +91,8 @@ void Play(Testbed& testbed, const Setup& setup) {
   World& world = testbed.world;
   if (setup.disaster != Disaster::kNone && !SurviveDisaster(testbed, setup)) return;
   Torment(testbed, setup);
+  Scope vouching;
+  if (setup.severity == Severity::kReckless) vouching.Spawn(testbed.VouchForWipedNotaries());
   if (setup.severity == Severity::kReckless && !world.Run(testbed.MendLosses())) return;
   world.Run(testbed.Settle());
 }

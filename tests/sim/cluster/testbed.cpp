@@ -145,6 +145,24 @@ Task<> Testbed::Drain(Machine& machine) {
   }
 }
 
+Task<> Testbed::VouchForWipedNotaries() {
+  for (;; co_await Sleep(1s)) {
+    const Result<ClusterStatus> status = co_await GetStatus(client);
+    const auto asks = [](const NodeStatus& node) {
+      return fmt::format("{}", node.problems).find("drain --dead") != std::string::npos;
+    };
+    if (!status.ok() || std::ranges::none_of(status->nodes, asks)) continue;
+    for (const NodeStatus& node : status->nodes) {
+      if (node.state != "up" ||
+          std::ranges::find(cluster.machines, node.address, &Machine::address)->reboots == 0)
+        continue;
+      pb::AdminRequest request;
+      request.set_dead(node.id);
+      (void)co_await upwell::Administer(client, request);
+    }
+  }
+}
+
 bool Testbed::IsWhole(const ClusterStatus& status) {
   last_news_ =
       fmt::format("of {} shards, {} have one copy, {} none, and {} are moving", status.shards,

@@ -47,6 +47,9 @@ class Testbed {
   // are gone, and drains the dead. All but what is then listed as lost must be readable, and that
   // is written again.
   Task<bool> MendLosses();
+  // A machine that has both rebooted and lost its disk cannot tell that its notary has ended. Until
+  // it is cancelled, this gives the operator's word for those, whenever `status` asks for it.
+  Task<> VouchForWipedNotaries();
 
   // Stops every node, erases the log and recovers it. The arrays must be as they all were at one
   // moment, no earlier than the last flush.
