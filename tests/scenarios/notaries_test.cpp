@@ -363,14 +363,19 @@ TEST_F(Notaries, AMemberThatLagsTakesABarrierForAStepThatIsBeingWritten) {
   scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
   Box box = ChunkAwayFrom({committer});
   box[0] = {2, 3};
-  TimeRead(box);
-  Lag(scenario.Keepers(box[1].start / 2, box[2].start / 2));
   Write(box);
+  TimeRead(box);
+  const std::string owner = scenario.Keepers(box[1].start / 2, box[2].start / 2).front()->host;
+  world.network().Cut(owner, SimLogStore::kHost);
+  const Future<Status> write = scenario.Write(writer, box);
+  scenario.AwaitRecord(&pb::Record::has_change);
+  scenario.Hold([&](const Message& m) { return m.from == committer->host && m.to == owner; });
   const Future<Status> read = scenario.Read(*reader, box);
   world.RunFor(10ms);
   EXPECT_FALSE(read.ready());
   scenario.Release();
-  EXPECT_EQ(scenario.Await(read).message(), "");
+  EXPECT_EQ(scenario.Await(read).message() + scenario.Await(write).message(), "");
+  Write(scenario.array.Slab(2, 3));
   EXPECT_EQ(Finish(), "");
 }
 
