@@ -7,21 +7,23 @@ import tomllib
 import numpy as np
 import pytest
 from harness import upwell, wait_until
+from test_deployment import Deployment
+from test_etcd_succession import await_marks, boot, count_on, status
 
 
 @pytest.mark.parametrize("fate", ["wiped", "paused"])
 def test_two_machines_fail_together_and_no_call_does(make_cluster, fate):
     cluster = make_cluster(nodes=5, copies=3, checkpoint_interval="1h")
     assert len(cluster.processes()) == 5 + 5
-    status = wait_until(lambda: (now := cluster.status())["spare_failures"] == 2 and now)
-    assert "It can take the failure of any 2 nodes." in status["summary"]
+    whole = wait_until(lambda: (now := cluster.status())["spare_failures"] == 2 and now)
+    assert "It can take the failure of any 2 nodes." in whole["summary"]
     client = cluster.connect()
     values = np.arange(4 * 64 * 64).reshape(4, 64, 64)
     for name in "gone", "kept":
         array = client.create_array(name, values.shape, "int64", chunks=(1, 8, 8))
         array[:] = values
 
-    nodes = sorted(status["nodes"], key=lambda node: node["committer"])[-2:]
+    nodes = sorted(whole["nodes"], key=lambda node: node["committer"])[-2:]
     victims = [f"{kind}-{node['id']}" for node in nodes for kind in ("node", "etcd")]
     if fate == "wiped":
         cluster.kill(*victims)
@@ -43,6 +45,25 @@ def test_two_machines_fail_together_and_no_call_does(make_cluster, fate):
         cluster.up()
     wait_until(lambda: cluster.status()["spare_failures"] == 2)
     assert (array[:] == values).all()
+
+
+def test_three_of_five_machines_come_back_from_a_power_cut(tmp_path, request):
+    site = Deployment(tmp_path, members=(1, 2, 3, 4, 5))
+    request.addfinalizer(site.scrap)
+    site.found()
+    for machine in 4, 5:
+        site.start("node", machine)
+    wait_until(lambda: site.run("admin", "rebalance", "--copies=3").returncode == 0)
+    wait_until(lambda: status(site).get("spare_failures") == 2)
+    site.connect("writer").create_array("a", shape=(1,), dtype="int8")[:] = 1
+    await_marks(site, site.members)
+    three_bookmarks = b"\x30\x03"  # The last field of `Witnesses`.
+    lists = [tmp_path / f"node-{machine}/witnesses" for machine in site.members]
+    wait_until(lambda: all(three_bookmarks in path.read_bytes() for path in lists))
+    for kind, machine in list(site.running):
+        site.stop(kind, machine)
+    boot(site, 2, 4, 5)
+    count_on(site, 1)
 
 
 def test_a_running_cluster_changes_its_number_of_copies(make_cluster):

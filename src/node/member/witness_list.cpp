@@ -62,8 +62,9 @@ pb::Witnesses WitnessList::Survey() {
     list.add_nodes(Raw(id));
     list.add_machines(
         Raw(by_machine && !machine.empty() ? firsts.emplace(machine, id).first->second : id));
-    list.set_bookmarks(2);
   }
+  const std::set machines(list.machines().begin(), list.machines().end());
+  if (!machines.empty()) list.set_bookmarks(SureBookmarks(state, machines.size()));
   if (list.ByteSizeLong() == 0) return list;
   list.set_cluster_id(state.found.cluster_id());
   list.set_life(state.found.life());

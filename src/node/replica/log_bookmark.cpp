@@ -63,6 +63,11 @@ bool SpansMachines(const LogState& state) {
   return false;
 }
 
+// Among fewer than five, two failures leave commits with only two bookmarks.
+std::size_t SureBookmarks(const LogState& state, std::size_t machines) {
+  return machines >= VotersFor(state.copies()) ? state.copies() : kFewestCopies;
+}
+
 Status LogWentBackwards(std::string_view evidence) {
   return Error(Code::kDataLoss,
                "the log in etcd has gone backwards: {}. It may lack acknowledged writes, so this "

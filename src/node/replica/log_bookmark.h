@@ -121,6 +121,9 @@ class LogBookmark {
 // Whether the nodes that are not drained are on several machines.
 bool SpansMachines(const LogState& state);
 
+// On how many of that many machines each commit is taken to have a bookmark.
+std::size_t SureBookmarks(const LogState& state, std::size_t machines);
+
 // What a node says as it stops. `evidence` says how it knows.
 Status LogWentBackwards(std::string_view evidence);
 
