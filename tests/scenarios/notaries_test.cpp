@@ -325,6 +325,7 @@ TEST_F(Notaries, AWriteOutdatesOnlyTheChunksInLineWithIt) {
 
 // Rows stand for an ensemble's members, and columns for its fields.
 TEST_F(Notaries, AFieldOfAllMembersIsThereOnceTheOneThatLagsHasWrittenIt) {
+  Write(scenario.array.Slab(1, 2));  // An owner that has just restarted knows of no writer yet.
   Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
   scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
   Write({{2, 3}, {0, 8}, {0, 16}});
