@@ -335,6 +335,7 @@ TEST_F(Notaries, AWriteOutdatesOnlyTheChunksInLineWithIt) {
 
 // Rows stand for an ensemble's members, and columns for its fields.
 TEST_F(Notaries, AFieldOfAllMembersIsThereOnceTheOneThatLagsHasWrittenIt) {
+  Write(scenario.array.Slab(1, 2));  // An owner that has just restarted knows of no writer yet.
   Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
   scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
   Write({{2, 3}, {0, 8}, {0, 16}});
@@ -391,6 +392,27 @@ TEST_F(Notaries, TheyDoNotSpeakForAStepThatIsBeingWritten) {
   Write(box);
   EXPECT_FALSE(IsThere());
   EXPECT_EQ(scenario.Total("notes"), notes);
+}
+
+TEST_F(Notaries, AMemberThatLagsTakesABarrierForAStepThatIsBeingWritten) {
+  Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
+  scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
+  Box box = ChunkAwayFrom({committer});
+  box[0] = {2, 3};
+  Write(box);
+  TimeRead(box);
+  const std::string owner = scenario.Keepers(box[1].start / 2, box[2].start / 2).front()->host;
+  world.network().Cut(owner, SimLogStore::kHost);
+  const Future<Status> write = scenario.Write(writer, box);
+  scenario.AwaitRecord(&pb::Record::has_change);
+  scenario.Hold([&](const Message& m) { return m.from == committer->host && m.to == owner; });
+  const Future<Status> read = scenario.Read(*reader, box);
+  world.RunFor(10ms);
+  EXPECT_FALSE(read.ready());
+  scenario.Release();
+  EXPECT_EQ(scenario.Await(read).message() + scenario.Await(write).message(), "");
+  Write(scenario.array.Slab(2, 3));
+  EXPECT_EQ(Finish(), "");
 }
 
 TEST_F(Notaries, ARestartOfAllForgetsNoOverwrite) {

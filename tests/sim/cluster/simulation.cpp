@@ -14,8 +14,8 @@ void Announce(Testbed& testbed, const Setup& setup) {
   const char* severity = std::array{"mild", "harsh", "reckless"}.at(Raw(setup.severity));
   const char* scale = std::array{"small", "many", "large"}.at(Raw(setup.scale));
   testbed.witness.outcomes[fmt::format("run: {}, {} chunks", severity, scale)] = 1;
-  Trace("{}: {} nodes, {} shards, {} chunks, memory {}, disk {}, timeout {} s", severity,
-        node.founders, node.shards, scale, node.memory_bytes, node.disk_bytes,
+  Trace("{}: {} nodes, {} copies, {} shards, {} chunks, memory {}, disk {}, timeout {} s", severity,
+        node.founders, node.copies, node.shards, scale, node.memory_bytes, node.disk_bytes,
         Seconds(node.failure_timeout));
 }
 
@@ -91,6 +91,8 @@ void Play(Testbed& testbed, const Setup& setup) {
   World& world = testbed.world;
   if (setup.disaster != Disaster::kNone && !SurviveDisaster(testbed, setup)) return;
   Torment(testbed, setup);
+  Scope vouching;
+  if (setup.severity == Severity::kReckless) vouching.Spawn(testbed.VouchForWipedNotaries());
   if (setup.severity == Severity::kReckless && !world.Run(testbed.MendLosses())) return;
   world.Run(testbed.Settle());
 }
