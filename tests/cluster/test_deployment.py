@@ -19,7 +19,8 @@ MACHINES = (1, 2, 3)
 
 
 class Deployment:
-    def __init__(self, root, host="127.0.0.{}", members=MACHINES):
+    def __init__(self, root, host="127.0.0.{}", members=MACHINES, founders=MACHINES):
+        self.founders = founders
         self.members = members
         self.host = host.format
         self.root = root
@@ -32,7 +33,15 @@ class Deployment:
     def init(self):
         root = self.root
         etcd = ",".join(f"{self.host(m)}:{self.port + 2 * m - 1}" for m in self.members)
-        upwell("init", root / "etc", "--etcd", etcd, "--archive", root / "archive", "--founders=3")
+        upwell(
+            "init",
+            root / "etc",
+            "--etcd",
+            etcd,
+            "--archive",
+            root / "archive",
+            f"--founders={len(self.founders)}",
+        )
 
     def command(self, kind, machine):
         words = [kind, "--config", self.root / "etc/upwell.toml"]
@@ -62,7 +71,7 @@ class Deployment:
             upwell(*self.command("etcd", machine), "--found")
             self.start("etcd", machine)
         before_nodes()
-        for machine in MACHINES:
+        for machine in self.founders:
             self.start("node", machine)
         assert self.run("reader", "status", "--wait=2min").returncode == 0
 

@@ -58,7 +58,7 @@ def await_whole(site):
             and report["safe"]
             and not report["shards_moving"]
             and any(node["committer"] for node in up)
-            and sum(node["notary_now"] for node in up) == 3
+            and sum(node["notary_now"] for node in up) == len(site.members)
             and not any(node["problems"] for node in up)
         )
 
@@ -147,21 +147,23 @@ def test_every_first_machine_dies_in_turn_and_the_rest_outlast_a_power_cut(tmp_p
         site.scrap()
 
 
-def test_three_of_five_members_start_and_the_other_two_are_replaced(tmp_path):
-    site = Deployment(tmp_path, members=range(1, 6))
+def test_three_of_five_machines_start_and_the_other_two_are_replaced(tmp_path):
+    site = Deployment(tmp_path, members=range(1, 6), founders=range(1, 6))
     site.etcd_flags = [SOON]
     try:
         site.found()
         site.connect("writer").create_array("a", shape=(1,), dtype="int32")[:] = 1
         await_marks(site, site.members)
+        lists = list(tmp_path.glob("node-?/witnesses"))  # Each ends with its count of bookmarks.
+        wait_until(lambda: all(one.read_bytes().rstrip(b"\0")[-1] == 3 for one in lists))
         stop_all(site)
-        for machine in (3, 4, 5, 6, 7):
-            site.start("etcd", machine)
-        for machine in MACHINES:
-            site.start("node", machine)
+        boot(site, 3, 4, 5)
+        count_on(site, 1)
+        boot(site, 6, 7)
         await_whole(site)
         for machine in (3, 4):
             site.stop("etcd", machine)
-        count_on(site, 1)
+            site.stop("node", machine)
+        count_on(site, 2)
     finally:
         site.scrap()

@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/copies.h"
 #include "node/member/small_file.h"
 #include "node/replica/log_bookmark.h"
+#include "placement/spacing.h"
 
 namespace upwell {
 namespace {
@@ -14,6 +16,11 @@ constexpr int kTimeoutsUntilLongGone = 10;
 constexpr int kSurveysPerTimeout = 10;
 
 }  // namespace
+
+// In a smaller cluster, two failures leave commits with only two bookmarks.
+std::size_t SureBookmarks(const LogState& state, std::size_t machines) {
+  return machines >= VotersFor(state.copies()) ? state.copies() : kFewestCopies;
+}
 
 Task<> WitnessList::Run() {
   std::string saved = co_await ReadSmallFile(disk_, kWitnessFile);
@@ -41,9 +48,8 @@ bool WitnessList::IsLongGone(MemberId member) const {
 
 pb::Witnesses WitnessList::Survey() {
   const LogState& state = log_.state();
-  const bool by_machine = names_all_ && SpansMachines(state);
   const auto gone_before = std::exchange(gone_since_, {});
-  std::map<std::string_view, NodeId> firsts;  // Of each machine.
+  std::set<NodeId> named;
   pb::Witnesses list;
   for (const auto& [id, node] : state.nodes) {
     if (node.drained || node.member == MemberId{}) continue;
@@ -57,12 +63,15 @@ pb::Witnesses WitnessList::Survey() {
         continue;
       }
     }
-    if (!names_all_) continue;
-    const std::string& machine = node.registration.machine();
-    list.add_nodes(Raw(id));
-    list.add_machines(
-        Raw(by_machine && !machine.empty() ? firsts.emplace(machine, id).first->second : id));
-    list.set_bookmarks(2);
+    if (names_all_) named.insert(id);
+  }
+  if (!named.empty()) {
+    const Spacing spacing(state, named);
+    for (const NodeId node : named) {
+      list.add_nodes(Raw(node));
+      list.add_machines(spacing.MachineOf(node));
+    }
+    list.set_bookmarks(SureBookmarks(state, spacing.machines().size()));
   }
   if (list.ByteSizeLong() == 0) return list;
   list.set_cluster_id(state.found.cluster_id());
