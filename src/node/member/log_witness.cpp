@@ -132,9 +132,7 @@ bool LogWitness::HasHeardEnough() const {
     if (const auto word = heard_.find(node); word == heard_.end() || !word->second)
       in_doubt.insert(spacing.MachineOf(node));
   }
-  // In a smaller cluster, two failures leave commits with only two bookmarks.
-  const bool has_spares = spacing.machines().size() >= VotersFor(state.copies());
-  return in_doubt.size() < (has_spares ? state.copies() : kFewestCopies);
+  return in_doubt.size() < SureBookmarks(state, spacing.machines().size());
 }
 
 }  // namespace upwell
