@@ -17,11 +17,6 @@ constexpr int kSurveysPerTimeout = 10;
 
 }  // namespace
 
-// In a smaller cluster, two failures leave commits with only two bookmarks.
-std::size_t SureBookmarks(const LogState& state, std::size_t machines) {
-  return machines >= VotersFor(state.copies()) ? state.copies() : kFewestCopies;
-}
-
 Task<> WitnessList::Run() {
   std::string saved = co_await ReadSmallFile(disk_, kWitnessFile);
   if (!list_.ParseFromString(saved)) list_.Clear();

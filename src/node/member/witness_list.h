@@ -12,9 +12,6 @@
 
 namespace upwell {
 
-// On how many of that many machines each acknowledged commit has a bookmark.
-std::size_t SureBookmarks(const LogState& state, std::size_t machines);
-
 // A node that this one has long seen the log go on without is no witness. To note a commit it would
 // have had to register again, and the others' bookmarks would then be past the end of an old log.
 class WitnessList {
