@@ -95,16 +95,94 @@ That fits etcd's check of its peers, which gives each that listens a second to a
 
 **Importing** no longer loads asyncio and multiprocessing, of which the first took 24 ms. The scorecard had also compiled the package's source at each import, and not the peers'.
 
+## All rows, in turn
+
+`2f9777c2`, before the second round, and `489dfe01`, after it, ran in turn on a machine of 32 cores that did nothing else, with TLS and default settings. Each row had four cores.
+Up to eight rows ran side by side and shared the disk. Times are in ms. A range is of three runs with one seed, and any other figure is of one. The peer's are from the later commit's runs.
+The first run of the earlier commit often waited for its host, so its single figures are too high, and show no gain by themselves.
+
+`interfaces/files` is missing. It failed for both commits with errors of the netCDF library, and the end of its output does not say for which store. It passed three times on another machine.
+
+| Case | Before | After | Best peer |
+| --- | --- | --- | --- |
+| `open-5` | 17.9 to 27 | 13.7 to 22 | 6.91 to 9.76 |
+| `open-500` | 118 to 200 | 112 to 188 | 194 to 306 |
+| `open-500-dask` | 310 to 387 | 315 to 469 | 368 to 549 |
+| `step-of-500` | 86.7 to 145 | 90.4 to 112 | 113 to 167 |
+| `import-package` | 187 to 283 | 211 to 269 | 188 to 257 |
+| `first-answer` | 253 to 317 | 237 to 263 | 187 to 240 |
+| `first-answer-xarray` | 1,194 to 1,305 | 1,115 to 1,250 | 1,057 to 1,138 |
+| `open-tree-1000` | 5,742 | 4,325 | 4,610 |
+| `point` | 0.296 to 0.377 | 0.308 to 0.455 | 0.151 to 0.159 |
+| `map` | 0.606 to 0.76 | 0.579 to 0.735 | 0.208 to 0.228 |
+| `point-xarray` | 0.692 to 0.927 | 0.798 to 0.941 | 0.64 to 0.695 |
+| `map-xarray` | 0.934 to 1.19 | 1.09 to 1.36 | 0.674 to 0.761 |
+| `map-sweep` | 0.26 to 0.365 | 0.282 to 0.353 | 0.185 to 0.2 |
+| `series` | 6.84 to 10.4 | 5.62 to 7.1 | 1.13 to 1.17 |
+| `series-layout` | 2.93 to 3.22 | 2.66 to 2.94 | 0.217 to 0.275 |
+| `whole-variable` | 145 to 181 | 142 to 177 | 87.2 to 98.3 |
+| `observations-10000` | 33.2 to 38.1 | 9.91 to 12.5 | 4.91 to 7.56 |
+| `stations-1000` | 86.7 to 101 | 87.4 to 130 | 203 to 215 |
+| `dask-mean` | 1,713 | 1,702 | 1,274 |
+| `dask-mean-workers` | 3,478 | 3,006 | 3,014 |
+| `dask-climatology` | 4,384 | 3,658 | 3,335 |
+| `node-mean` | 587 | 698 | 990 |
+| `dask-rechunk` | 1,284 | 1,555 | 955 |
+| `up-write-read` | 1,661 | 1,293 | 519 |
+| `write-5` | 91.9 | 57.5 | 15.1 |
+| `write-500` | 945 | 770 | 2,334 |
+| `write-tree-200` | 737 | 717 | 1,581 |
+| `write-1GB` | 2,266 | 1,977 | 995 |
+| `write-1GB-workers` | 2,679 | 2,439 | 1,936 |
+| `append` | 61.3 | 42.1 | 7.21 |
+| `append-long` | 19.6 | 15.8 | 0.298 |
+| `append-xarray` | 98.2 | 83 | 327 |
+| `loader` | 1,271 | 1,139 | 709 |
+| `loader-plain` | 881 | 793 | 795 |
+| `loader-patches` | 285 | 308 | 445 |
+| `backup` | 1,107 | 1,047 | 407 |
+| `restore` | 1,487 | 1,167 | 394 |
+| `archive-first-map` | 75.3 | 78.7 | 19.7 |
+| `archive-series` | 218 | 227 | 112 |
+| `archive-mean` | 937 | 796 | 578 |
+| `http-zarr-1` | 2,213 to 2,694 | 1,736 to 2,156 | 670 to 796 |
+| `http-zarr-16` | 614 to 752 | 575 to 656 | 241 to 449 |
+| `dap-1` | 4,162 to 5,048 | 3,595 to 3,772 | 610 to 705 |
+| `dap-16` | 1,253 to 1,392 | 1,230 to 1,391 | 252 to 333 |
+| `dap-point` | 7.18 to 8.32 | 4.05 to 6.04 | 2.19 to 2.29 |
+| `http-open-500` | 248 to 343 | 205 to 234 | 189 to 278 |
+| `open-5`, cold | 45.9 | 43 | 106 |
+| `open-500`, cold | 220 | 207 | 489 |
+| `step-of-500`, cold | 333 | 251 | 11,270 |
+| `open-tree-1000`, cold | 5,768 | 4,633 | 36,166 |
+| `point`, cold | 22 | 22.2 | 22.4 |
+| `map`, cold | 23.1 | 22.7 | 22.4 |
+| `map-sweep`, cold | 1.1 | 1 | 5.11 |
+| `series`, cold | 646 | 666 | 677 |
+| `series-layout`, cold | 24.1 | 22 | 18.8 |
+| `whole-variable`, cold | 648 | 669 | 676 |
+| `observations-10000`, cold | 1,820 | 646 | 693 |
+| `dask-mean`, cold | 2,238 | 1,519 | 1,468 |
+| `dask-climatology`, cold | 5,503 | 4,205 | 3,773 |
+| `loader`, cold | 2,878 to 3,602 | 1,681 to 2,105 | 1,957 to 1,969 |
+| `loader-plain`, cold | 1,659 to 1,710 | 1,634 to 1,690 | 3,048 to 3,112 |
+| `archive-first-map`, cold | 240 | 203 | 189 |
+| `archive-series`, cold | 1,130 | 1,062 | 846 |
+| `archive-mean`, cold | 1,109 | 1,034 | 931 |
+
 ## What is still behind
 
-The target for a warm case is 1.5 times the best peer, plus two round trips and any barrier or commit that it needs. These miss it, in the same run.
+The target for a warm case is 1.5 times the best peer, plus two round trips and any barrier or commit that it needs. Those allowances were not measured in this run, so this lists all that take over 1.5 times as long.
 
-| Case | Upwell | Best peer | Cause |
-| --- | --- | --- | --- |
-| `series-layout` | 3.9 | 0.09* | It asks the log for the layout's cover before each read. The peer has the chunk in its process. |
-| `observations-10000` | 117 | 4.8* | Not profiled below Python, which takes a tenth. |
-| `append`, of 50 variables | 34 | 4.0* | Most is the commit. The peer neither compresses, syncs nor replicates. |
-| `loader`, and from cold | 2,253; 3,234 | 711*; 1,956* | The cells exceed the nodes' memory, so they are decoded, encrypted and copied, all on the same four cores. |
-| `dask-mean`, and from cold | 1,928; 2,238 | 520*; 1,401* | The nodes take as much processor time as dask does. |
+| Case | Cause |
+| --- | --- |
+| `point`, `map` and their kin, `whole-variable` | The peer has the chunks unpacked in its own process. |
+| `series`, `series-layout` | Both pass a barrier for the length. The nodes then unpack 256 cells for each one, and most of their time goes to work for each request and chunk. Fetching a layout while its cover is being asked for was rejected: the read would no longer prove that both came from one run of the cluster. |
+| `observations-10000` | Each point is still a box of 200 bytes in the client, which it passes over several times. |
+| `append`, `append-long`, `write-5`, `write-1GB`, `dask-rechunk`, `restore` | The peers keep one copy, and most do not sync it. An append also lists its group, and a long one asks for the greatest label. A new dataset takes five listings and three commits. |
+| `open-5` | Most is decoding in xarray, and the rest a connection and a listing. |
+| Serving | Chunks are sent uncompressed, by Python, after a barrier. Half of `dap-1` is the netCDF library's own decoding. |
+| `up-write-read`, `archive-first-map`, `archive-series` | They start processes. |
+| `backup`, `loader` | Not profiled in this round. The Python command imports NumPy before it runs the native one. |
 
-So do `write-1GB`, the imports and exports of Zarr, backups and restores, and in the first table serving and the warm reads of an archive.
+From cold, the three reads of an archive, `series-layout` and `dask-climatology` are 7 to 26% behind the best peer. The last is flox's own work, which when warm had a million page faults with Upwell, Zarr and TensorStore alike.
