@@ -14,7 +14,10 @@ rules for its names and sums are tested only on messages that the tests write.
 
 It differs from cfgrib on purpose in two ways. Of two messages for one field cfgrib takes the first, and here they must agree. Points that are stored by column are turned.
 
-ecCodes passes over a message whose first bytes are damaged, and that field would have been NaN in silence. So in edition 2 the bytes between messages are checked. Of 60 random bytes
+ecCodes passes over a message whose first bytes are damaged, and that field would have been NaN in silence. So the bytes between messages are checked, in edition 1 only up to the first message of over 8 MiB. Of 60 random bytes
 changed in headers, 16 were refused by the file's name. The others were imported, since GRIB has no checksum.
+
+A tester found that the 10th and 90th percentiles of different steps became one series, as they do in cfgrib, and that nothing said which span a sum covers. A list of such keys now tells
+variables apart, and each span's start is stored. A key that the list lacks is still noticed only if two fields meet at one step.
 
 An Icechunk repository is read as a Zarr store, at one commit. That import uses threads, since a process that has used Icechunk has threads which a fork would lose.

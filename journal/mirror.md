@@ -29,6 +29,9 @@ again, which the manual says. Closing the gap would take a list of past starts i
 An export leaves withdrawn steps out. A mirror cannot, since each drop of a window would then move every chunk. So steps keep their indices, and the
 gaps are fill and are named in an attribute.
 
+That was a wrong answer for packed integers with no `_FillValue`, as a tester showed: dropped steps decoded as 273.15 K, and no reader heeds the attribute. Such an array now becomes floats
+at its first gap. Doing so from the start would change the type of every flag and count that never has a gap.
+
 Only published steps are shown. It was tempting to copy a run whole if it has never published, but the first step of each new cycle looks just like that while its
 ranks write it. So the user says it, with `--unpublished`, and a warning names the runs that may need it.
 

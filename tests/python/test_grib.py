@@ -122,6 +122,26 @@ def test_kinds_that_share_a_name_are_kept_apart(write, load):
     assert data.heightAboveGroundLayer_bottom.values.tolist() == [0, 10]
 
 
+def test_percentiles_are_not_one_series(write, load):
+    low, high = (
+        write(f"p{p}", (p, {"productDefinitionTemplateNumber": 6, "percentileValue": p, "step": p}))
+        for p in (10, 90)
+    )
+    assert {*load([low, high])} == {"t_percentileValue10", "t_percentileValue90"}
+    load(low, replace=True, dim="step")
+    with pytest.raises(ValueError, match="percentileValue90"):
+        load(high, append=True)
+
+
+def test_both_sums_of_gfs_are_appended_from_its_first_hours_on(write, load):
+    rain = {"productDefinitionTemplateNumber": 8, "shortName": "tp"}
+    for sums in ([(6, "0-6"), (6, "0-6")], [(3, "6-9"), (9, "0-9")]):
+        file = write(sums[0][1], *((mm, rain | {"stepRange": span}) for mm, span in sums))
+        data = load(file, append=True, dim="step").isel(latitude=0, longitude=0)
+    found = [data[key].values.tolist() for key in ("tp", "tp_start", "tp_total")]
+    assert found == [[6, 3], [0, 6 * 3600], [6, 9]]
+
+
 def test_any_order_of_points_and_a_message_of_several_fields(tmp_path, load):
     cells = np.arange(12.0).reshape(SHAPE)
     snake = np.where(np.arange(3)[:, None] % 2, cells[:, ::-1], cells)
@@ -186,11 +206,12 @@ def test_files_that_do_not_fit_are_named(write, load, keys, message):
         load([write("first", (1, {})), write("second", (2, keys))])
 
 
-def test_no_field_is_lost_in_silence(tmp_path, load):
-    messages = encoded(*((step, {"step": step}) for step in range(3)))
+@pytest.mark.parametrize("edition", [1, 2])
+def test_no_field_is_lost_in_silence(tmp_path, load, edition):
+    messages = encoded(*((step, {"step": step, "edition": edition}) for step in range(3)))
     whole, starts = b"".join(messages), [*itertools.accumulate(map(len, messages[:2]))]
-    cuts = np.random.default_rng(0).integers(4, len(messages[2]), 4)
-    spoiled = [whole[: starts[1] + cut] for cut in cuts]
+    cuts = np.random.default_rng(0).integers(4, len(messages[2]), 2)
+    spoiled = [whole[: starts[1] + cut] for cut in (2, *cuts)]
     spoiled += [whole[:at] + b"?" + whole[at + 1 :] for at in (*starts, starts[0] - 1)]
     for data in spoiled:
         (tmp_path / "in.grib2").write_bytes(data)

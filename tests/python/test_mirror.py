@@ -196,6 +196,41 @@ def test_a_dataset_of_many_types_equals_its_export(store, name, tmp_path, target
         xr.testing.assert_identical(copy, xr.load_dataset(tmp_path / "export.zarr"))
 
 
+def test_missing_steps_never_pass_for_values(store, name, target):
+    run = store.create_group(name)
+    kinds = {
+        "packed": ("i2", {"scale_factor": 0.01, "add_offset": 273.15}),
+        "narrow": ("i2", {"scale_factor": np.float32(0.01)}),
+        "unsigned": ("i1", {"_Unsigned": "true", "valid_max": np.int8(-2)}),
+        "coded": ("i1", {"dtype": "bool"}),
+        **{dtype: (dtype, {}) for dtype in ("bool", "u1", "i4", "i8", "u8", "f4")},
+    }
+    for key, (dtype, attrs) in kinds.items():
+        run.create_array(key, (0, 2), dtype, dims=("time", "x"), fill_value=0, attrs=attrs)
+    for _ in range(3):
+        run.append({key: np.array([0, 253]).astype(own[0]) for key, own in kinds.items()})
+    whole = xr.load_dataset(run)
+    upwell.mirror_files(run, target)
+    assert zarr.open_array(target / "u1").dtype == "u1"
+    run.drop(time=0)
+    upwell.mirror_files(run, target)
+    for key, copy in xr.load_dataset(target, engine="zarr").items():
+        assert copy[0].isnull().all(), key
+        expected = run[key][1:] if key == "coded" else whole[key][1:]
+        np.testing.assert_array_equal(copy[1:], expected, key)
+    run["i8"][1] = np.iinfo("i8").min
+    with pytest.raises(ValueError, match=r"i8' holds .* give it a _FillValue"):
+        upwell.mirror_files(run, target)
+
+
+def test_a_gap_that_is_filled_does_not_send_the_array_again(store, name, target):
+    run = store.create_group(name)
+    run.create_array("flag", 2, "u1", dims="time", chunks=1)[:] = 1
+    for step in (1, 0):
+        run.publish(step)
+        assert chunks_sent(run, target) == [f"flag/c/{step}"]
+
+
 def test_an_inner_group_brings_its_coordinates(store, name, target):
     run = new_run(store, name)
     run.create_array("nest/ice", (0, 2), "f4", dims=("time", "k"))

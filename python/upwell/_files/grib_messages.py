@@ -18,6 +18,25 @@ _PLANE_GRIDS = {
     "rotated_ll",
 }  # fmt: skip
 _KEPT_KEYS = ("centre", "paramId", "shortName", "typeOfLevel", "stepType", "uvRelativeToGrid")
+# What tells fields of one parameter apart, besides their members, times and levels.
+_SCALED = (
+    "LowerLimit",
+    "UpperLimit",
+    "FirstSize",
+    "SecondSize",
+    "FirstWavelength",
+    "SecondWavelength",
+    "CentralWaveNumber",
+    "LowerWavePeriodLimit",
+    "UpperWavePeriodLimit",
+)
+_VARIANT_KEYS = (
+    "percentileValue", "quantileValue", "totalNumberOfQuantiles", "derivedForecast",
+    "probabilityType", "clusterIdentifier", "directionNumber", "frequencyNumber", "constituentType",
+    "aerosolType", "modeNumber", "partitionNumber", "tileIndex", "tileAttribute", "attributeOfTile",
+    "spatialProcessing", "statisticalProcess", "satelliteNumber", "channel",
+    *(f"{part}Of{name}" for name in _SCALED for part in ("scaledValue", "scaleFactor")),
+)  # fmt: skip
 
 
 class Place(NamedTuple):
@@ -28,7 +47,7 @@ class Place(NamedTuple):
 
 class Field(NamedTuple):
     place: Place
-    kind: tuple[str, str, str, str]  # Its name, type of level, type of step and parameter.
+    kind: tuple[str, ...]  # Its name, type of level, type of step, parameter and variant.
     grid: str  # Fields with the same one have the same points.
     number: int | None  # Of its member.
     time: int  # Seconds from 1970 to the start of its forecast.
@@ -83,6 +102,12 @@ def _at(place: Place) -> Iterator[Any]:
         yield message
 
 
+def _variant(message: Any) -> str:
+    """Such as "percentileValue90". For most fields it is empty."""
+    found = ((key, message.get(key, ktype=int)) for key in _VARIANT_KEYS)
+    return "_".join(f"{key}{value}" for key, value in found if value is not None)
+
+
 def _field(place: Place, message: Any) -> Field:
     name, parameter = message["cfVarName"], str(message["paramId"])
     if name in ("unknown", "~"):
@@ -96,7 +121,7 @@ def _field(place: Place, message: Any) -> Field:
     message.set("stepUnits", "s", check_values=False)
     return Field(
         place,
-        (name, message["typeOfLevel"], message["stepType"], parameter),
+        (name, message["typeOfLevel"], message["stepType"], parameter, _variant(message)),
         message["md5GridSection"],
         message.get("number", ktype=int),
         int(np.datetime64(date, "s").astype(int)),
@@ -111,11 +136,16 @@ def _check_gaps(file: str, starts: list[int]) -> None:
     with open(file, "rb") as raw:
         for start in [*starts, os.path.getsize(file)]:
             gap = raw.read(max(0, start - raw.tell()))
-            if gap.rstrip(b"\0").endswith(b"7777") or b"GRIB" in gap:
+            if (
+                gap.rstrip(b"\0").endswith(b"7777")
+                or b"GRIB" in gap
+                or gap in (b"G", b"GR", b"GRI")
+            ):
                 raise ValueError(f"a message before byte {start} is damaged")
-            if (head := raw.read(16))[7:8] != b"\2":  # Only there is its length this plain.
+            is_old = (head := raw.read(16))[7:8] == b"\1"
+            if is_old and head[4] & 0x80:  # Past 8 MiB, its length is coded in other ways.
                 return
-            raw.seek(start + int.from_bytes(head[8:]))
+            raw.seek(start + int.from_bytes(head[4:7] if is_old else head[8:]))
 
 
 def fields_in(file: str) -> list[Field]:
@@ -135,6 +165,7 @@ def attributes(place: Place) -> tuple[dict[str, Any], dict[str, Any]]:
         names = {"long_name": "name", "units": "units", "standard_name": "cfName"}
         names |= {f"GRIB_{key}": key for key in [*_KEPT_KEYS, *message.keys("geography")]}
         attrs = {name: message.get(key) for name, key in names.items() if key != "bitmap"}
+        attrs["GRIB_variant"] = _variant(message) or None
         kind, units = message["typeOfLevel"], message.get("unitsOfFirstFixedSurface")
         level = {"long_name": kind, "units": "hPa" if kind == "isobaricInhPa" else units}
     known = (

@@ -46,10 +46,10 @@ class _Stack:
 def _by_name(fields: Sequence[Field]) -> dict[str, list[Field]]:
     """Kinds that share a name get, after it, whatever tells them apart."""
     names = {field.kind: field.kind[0] for field in fields}
-    for part in (1, 2, 3):
+    for part in (1, 2, 3, 4):
         counts = Counter(name for name, _ in {(name, kind[part]) for kind, name in names.items()})
         for kind, name in names.items():
-            if counts[name] > 1 and kind[part] != "instant":
+            if counts[name] > 1 and kind[part] not in ("instant", ""):
                 names[kind] = f"{name}_{kind[part]}"
     found: dict[str, list[Field]] = {}
     for field in fields:
@@ -57,7 +57,9 @@ def _by_name(fields: Sequence[Field]) -> dict[str, list[Field]]:
     for name, own in list(found.items()):  # GFS has sums since the start beside shorter ones.
         short = {(f.number, f.time, f.step, f.level) for f in own if f.start}
         rest = [f for f in own if f.start or (f.number, f.time, f.step, f.level) not in short]
-        if len(rest) < len(own):
+        # In its first hours both kinds begin at the start, so one file has that sum twice.
+        distinct = {(f.place.file, f.number, f.time, f.step, f.level) for f in own}
+        if len(rest) < len(own) or (own[0].kind[2] == "accum" and len(distinct) < len(own)):
             found[name], found[f"{name}_total"] = rest, [f for f in own if not f.start]
     return found
 
@@ -137,9 +139,10 @@ class _Builder:
                 if dims:
                     sizes[coordinate], indices[key] = len(own), {v: at for at, v in enumerate(own)}
         places: dict[tuple[int, ...], Place] = {}
+        starts = np.full([*sizes.values()], np.nan)
         for field in fields:
             index = tuple(own[getattr(field, key)] for key, own in indices.items())
-            first = places.setdefault(index, field.place)
+            first, starts[index] = places.setdefault(index, field.place), field.start
             if (
                 first != field.place
                 and not self._pool.submit(_are_equal, first, field.place).result()
@@ -148,6 +151,10 @@ class _Builder:
                     f"{first.file} and {field.place.file} have different values of {name!r} for "
                     f"one member, time and level; leave a file out, or use --skip {name}"
                 )
+        if fields[0].kind[2] != "instant":
+            meaning = {"long_name": f"step at which the span of {name} begins", "units": "s"}
+            self._hold(f"{name}_start", [*sizes], starts, meaning)
+            coordinates.add(f"{name}_start")
         stack, chunks = _Stack(places, len(sizes)), (*[1] * len(sizes), *self._grid.sizes.values())
         sizes |= self._grid.sizes
         attrs = attrs | {"coordinates": " ".join(sorted(coordinates))}
@@ -177,9 +184,11 @@ def check_same_kinds(source: Source, stored: Contents) -> None:
     """A name tells kinds apart only within one import."""
     for name in stored.arrays.keys() & source.cells.keys():
         old = _attributes.decode(stored.arrays[name].spec.attributes)
-        for key in old.keys() & {"GRIB_typeOfLevel", "GRIB_stepType"}:
-            if (new := source.schema.variables[name].attrs.get(key)) != old[key]:
+        for key in (
+            ("GRIB_typeOfLevel", "GRIB_stepType", "GRIB_variant") if "GRIB_stepType" in old else ()
+        ):
+            if (new := source.schema.variables[name].attrs.get(key)) != old.get(key):
                 raise ValueError(
-                    f"{name!r} has the {key} {new} in {source.file}, but {old[key]} in "
+                    f"{name!r} has the {key} {new} in {source.file}, but {old.get(key)} in "
                     f"{stored.name!r}; import the old and new files together, with --replace"
                 )

@@ -11,7 +11,7 @@ from zarr.storage import StorePath
 from upwell._array import Array
 from upwell._blocks import Box, in_order, shape_of_box
 from upwell._files import zarr_target
-from upwell._files.outgoing import Described, Outgoing
+from upwell._files.outgoing import Outgoing
 from upwell._mirror.planning import Plan
 from upwell._mirror.regions import Region, chunks_in, indices, overlap, span
 from upwell._session import Session
@@ -36,7 +36,7 @@ class _ArrayCopy:
         self._used = plan.kept[path].used if path in plan.kept else [[]]
         self._array = Array(session, session.open_array(self._shown.info))
         self._target = zarr_target.opened(root / path, working_document(plan, path))
-        self._encode = zarr_target.encoder(Described(self._spec))
+        self._encode = self._shown.form.encoder(self._spec)
 
     def boxes(self) -> Iterator[Box]:
         """That of a scalar has no dimension."""

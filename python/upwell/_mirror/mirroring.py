@@ -15,10 +15,11 @@ from upwell._files.remote import BUCKET_SCHEME
 from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._mirror.directory import Directory
+from upwell._mirror.forms import Form
 from upwell._mirror.ledger import FOLDER, Book, Ledger, Place
 from upwell._mirror.plain_zarr import PlainZarr
 from upwell._mirror.planning import Plan, kept_arrays
-from upwell._mirror.showing import Form, Showing
+from upwell._mirror.showing import Showing
 from upwell._session import Session
 from upwell.errors import Error, NotFound
 
@@ -61,7 +62,7 @@ class Mirror:
                 "that may hold data which the cluster has lost; save what you need, and then pass "
                 "--recheck"
             )
-        showing, written = Showing(root, self._unpublished, self._forms), {}
+        showing, written = Showing(root, self._unpublished, old, self._forms), {}
         self._forms = showing.forms
         if old.since:
             ids = [entry.id for entry in kept_arrays(showing, old).values()]

@@ -1,7 +1,7 @@
 """Works out what the copy shows of a group: which cells, in what chunks, with what metadata."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -11,8 +11,9 @@ from upwell import _native
 from upwell._blocks import grown
 from upwell._catalog import Contents, parent_of
 from upwell._files import zarr_target
-from upwell._files.outgoing import Described
-from upwell._mirror.ledger import digest_of
+from upwell._fills import fill_means_missing
+from upwell._mirror.forms import MARKED, Form
+from upwell._mirror.ledger import Ledger
 from upwell._mirror.regions import Region, Runs, both, pairs, runs_of, span, without
 from upwell._runs import runs_along
 
@@ -26,14 +27,6 @@ class _Run:
     key: tuple[str, str]  # The group that holds its dimension, and that.
     steps: Runs
     labels: set[int]
-
-
-class Form:
-    """How arrays of one type, fill, dimensions and attributes are stored."""
-
-    def __init__(self, spec: _native.ArraySpec) -> None:
-        self.document, self.coding = zarr_target.form_and_coding(Described(spec))
-        self.digest = digest_of(self.document)
 
 
 @dataclass(frozen=True)
@@ -79,7 +72,12 @@ def _spelled(missing: dict[str, list[list[int]]]) -> str:
     )
 
 
-def _shown(info: _native.ArrayInfo, form: Form, runs: dict[str, _Run], unpublished: bool) -> Shown:
+def _shown(
+    info: _native.ArrayInfo,
+    form_of: Callable[[_native.ArrayInfo, bool], Form],
+    runs: dict[str, _Run],
+    unpublished: bool,
+) -> Shown:
     spec, order = info.spec, info.order_dim
     shape, along = spec.shape, {at: runs[dim] for at, dim in enumerate(spec.dims) if dim in runs}
     labelled = [axis for axis, run in along.items() if info.id in run.labels]
@@ -94,6 +92,7 @@ def _shown(info: _native.ArrayInfo, form: Form, runs: dict[str, _Run], unpublish
         region[order] = both(region[order], runs_of(info.published))
     stale = without(runs_of(info.withdrawn), runs_of(info.rewritten)) if info.late else []
     region[order] = without(without(region[order], runs_of(info.dropped)), stale)
+    form = form_of(info, region != [span(0, length) for length in shape])
     return Shown(info, shape, region, form, {a: run.key for a, run in along.items()}, labelled)
 
 
@@ -108,19 +107,35 @@ def _visible(group: Contents) -> Contents:
 class Showing:
     """All of it, by relative path. Steps keep their indices, so no chunk ever has to move."""
 
-    def __init__(self, root: Contents, unpublished: bool, known: Mapping[Any, Form]) -> None:
+    def __init__(
+        self, root: Contents, unpublished: bool, old: Ledger, known: Mapping[Any, Form]
+    ) -> None:
         """`known` are the `forms` of an earlier one, which take most of the time to make."""
         root, self._unpublished = _visible(root), unpublished
         self.groups = zarr_target.group_attributes(root)
         self.arrays: dict[str, Shown] = {}
         self.forms: dict[Any, Form] = {}
         self.idle: list[str] = []  # The runs that have cells, and have published none.
+        # Another form means sending the whole array again, so it keeps its marker for good.
+        marked = {entry.id for entry in old.arrays.values() if entry.coding.endswith(MARKED)}
+
+        def form_of(info: _native.ArrayInfo, has_gaps: bool) -> Form:
+            spec, may_lack = info.spec, has_gaps or bool(info.retained_steps) or info.id in marked
+            key = (
+                may_lack,
+                spec.dtype,
+                spec.fill_value,
+                spec.scalar,
+                *spec.dims,
+                *spec.attributes.items(),
+            )
+            form = self.forms.get(key) or known.get(key)
+            self.forms[key] = form or Form(spec, may_lack and not fill_means_missing(spec))
+            return self.forms[key]
+
         runs = self._runs(root)
         for path, info in root.by_path().items():
-            spec = info.spec
-            key = spec.dtype, spec.fill_value, spec.scalar, *spec.dims, *spec.attributes.items()
-            form = self.forms[key] = self.forms.get(key) or known.get(key) or Form(spec)
-            self.arrays[path] = _shown(info, form, runs[parent_of(path)], unpublished)
+            self.arrays[path] = _shown(info, form_of, runs[parent_of(path)], unpublished)
 
     def _runs(self, root: Contents) -> dict[str, dict[str, _Run]]:
         """By group and dimension."""
