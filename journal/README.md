@@ -19,6 +19,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [A catalog that edits do not copy](catalog.md)
 - [Datasets from other tools: whole, and as labelled](datasets.md)
 - [Restarting etcd when a disk may be old](etcd-restarts.md)
+- [Replacing a dead member of etcd with no operator](etcd-succession.md)
 - [Nodes keep a bookmark of the log](log-bookmark.md)
 - [Passing a loss without giving it up](losses.md)
 - [A Slurm job that loses a machine](slurm.md)
@@ -70,6 +71,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [Large reads: recycle buffers, and place cells in parallel only when alone](client-large-reads.md)
 - [A step's burst, from 8 nodes to 512](step-bursts.md)
 - [Past 256 nodes: relays, and who is expelled](relay-tree.md)
+- [Costs that grew with the square of the nodes](large-clusters.md)
 - [Where the main job's time goes](bottlenecks.md)
 - [Talking to etcd without gRPC's library](etcd-client.md)
 - [Python indexing: two paths, and shapes that grow](python-indexing.md)
@@ -83,6 +85,10 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [The real step on 64 machines, with grants](real-step.md)
 - [Connecting a crowd](connecting.md)
 - [Leaning on dask and xarray](dask-and-xarray.md)
+- [A forecast as one dataset, with one read across members](views.md)
+- [Serving the public: why not xpublish, and why chunks are revalidated](public.md)
+- [A mirror that sends only what changed](mirror.md)
+- [Importing GRIB and Icechunk](grib.md)
 
 ## Storage
 

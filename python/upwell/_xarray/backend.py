@@ -176,6 +176,14 @@ def _decode(
     return dataset
 
 
+def dataset_of(
+    session: Session, group: Contents, steps: dict[str, Any], **options: Any
+) -> xr.Dataset:
+    """`steps` selects by dimension, and `options` are xarray's for decoding."""
+    indexes = _read_indexes(session, [group])
+    return _decode(session, group, steps, indexes, RestartGuards(indexes), **options)
+
+
 class _NoSuchDataset(NotFound, FileNotFoundError):
     """Programs that were written for xarray's other backends catch the second."""
 
@@ -203,12 +211,12 @@ def _check_is_no_forecast(root: Contents, dataset: xr.Dataset) -> None:
     declared = _native.declarations_in(root.attributes)
     parts = "cycles" if declared.cycles else "members" if declares_members(root) else None
     inner = [name for name in root.groups if not name.startswith(".")]
-    if not inner or root.arrays.keys() - dataset.coords.keys():
+    if not (parts or inner) or root.arrays.keys() - dataset.coords.keys():
         return
     views = "view='cube' or view='best'" if declared.cycles else "view='cube'"
     advice = (
-        f"{root.name!r} has no variables of its own, only {parts or 'groups'} such as "
-        f"{inner[-1]!r}; open one of them, or all with xarray.open_datatree, or join them with "
+        f"{root.name!r} has no variables of its own, only {parts or 'inner groups'}; open one of "
+        "them, or all with xarray.open_datatree, or join them with "
         + (views if parts else "view='cube' after set_cycles or set_members")
     )
     if parts and not root.arrays:
@@ -253,9 +261,7 @@ class UpwellBackend(BackendEntrypoint):
             dataset.set_close(accessor.Opened([view.source]))
             return dataset
         session, root, steps = _fetch(filename_or_obj, options)
-        indexes = _read_indexes(session, [root])
-        guards = RestartGuards(indexes)
-        dataset = _decode(session, root, steps.get("", {}), indexes, guards, **options)
+        dataset = dataset_of(session, root, steps.get("", {}), **options)
         _check_is_no_forecast(root, dataset)
         return dataset
 
