@@ -95,3 +95,14 @@ A model that had written none of these changes compared them with `5582a8c8`, an
 | `test_a_series_at_a_point_moves_no_maps_and_is_read_ahead` | It checked the nodes' prefetching only with `read_ahead=0`. | Kept, since guesses and prefetches race for each load. `SeriesAtAPoint.*` has the old story and limit with the default settings, in the simulator, where the nodes prefetch 23 MiB. |
 | `test_c_and_fortran_see_an_overwrite_of_cells_that_they_hold` | Ten hits only made it likely that overwritten cells were held. | It overwrites all later steps, once the nodes have sent more ahead than the program has read. The eased form stays beside it. |
 | The simulator's check for two disks | It skipped arrays with the codec `"packed"`. | It unpacks what the disks have synced, and skips nothing. |
+
+## A third reading
+
+A tester, a model that wrote none of these tests, read them against 0.4.0's.
+
+| Test | What was weaker | Now |
+| --- | --- | --- |
+| The campaigns' revoked user | It probed its snapshot only without read-ahead. | A default handle that holds no cells yet probes too. Cells that a process has already are handed over, by design. |
+| `StoppedMachine.ThatIsAlone...` | Newcomers may now take over, by design, and the new story had no planted bug. | It asserts the takeover, and catches `ignore-marks`. |
+| `FalseDeaths.CostNoBarrier...` | It bounds only reads that need no length. | Unchanged. A read of `a[-1]` takes a barrier each time, as it did by default in 0.4.0. Only a lease had spared it. |
+| The simulator's crashes | Reboots had replaced plain power cuts, and reckless runs vouched for any machine that had rebooted. | It draws both kinds, and vouches only for a disk that was replaced too. |

@@ -91,5 +91,8 @@ With at most eight times the read's chunks, it stalled 1.7%, with a 99th centile
 
 ## Tests
 
-`Excerpts.*` in the scenarios, `Excerpt.*`, `ReadRegions.*`, `Policy.WritersThatAreAheadDoNotEvictTheStepThatIsReadNext` and `Policy.PrefetchesNoMoreThanTheRoomThatImagesHave`.
+`Notaries.AFieldOfAllMembers...` first failed at some seeds. A node waits for a chunk only if it has itself seen that tile written, so the story now writes the step before. After a shard moves,
+its readers thus ask the nodes for one step.
+
+For the excerpts: `Excerpts.*` in the scenarios, `Excerpt.*`, `ReadRegions.*`, `Policy.WritersThatAreAheadDoNotEvictTheStepThatIsReadNext` and `Policy.PrefetchesNoMoreThanTheRoomThatImagesHave`.
 The simulator's chunks have too few cells for an excerpt to pay, so its faults seldom meet one.

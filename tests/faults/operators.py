@@ -72,6 +72,7 @@ class Operator(Browser):
             part.write(array, scene.index(box), scene.cells(box, next(self.record.ids)))
         asking = upwell.connect(cluster.address, timeout=3, credentials=secrets, read_ahead=0)
         frozen = asking.open(f"{scene.name}/a0", snapshot=FROZEN)
+        unread = cluster.open(f"{scene.name}/a0", snapshot=FROZEN)  # It can hold no cells yet.
         self.probe(user, frozen, token)
         self.read(held, [array], user=user)
         # An idle handle does not hear of a failover, and so goes on to ask a node that is cut off.
@@ -80,7 +81,8 @@ class Operator(Browser):
             self.command("user", "revoke", user)
         if self.rng.random() < 0.5:
             self.read(held, [array], user=user)
-        self.probe(user, frozen, token)
+        for handle in unread, frozen:
+            self.probe(user, handle, token)
         for cells in held, held, scene.draw(self.rng):
             self.read(cells, [array], user=user)
         if revocation.outcome == OK:

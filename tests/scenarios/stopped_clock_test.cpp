@@ -286,19 +286,24 @@ TEST(StoppedMachine, ThatIsAloneIsNotReplacedByNewcomers) {
 }
 
 // Newcomers that come later do not even start, for want of a member that has seen the log's end.
-TEST(StoppedMachine, ThatIsAloneGivesNoOldCellsOnceNewcomersHaveTakenOver) {
+bool HeldCellsSurviveATakeover() {
   Holder holder("aa");
   holder.scenario.world.Run(holder.scenario.testbed.Flush());
   holder.AddTwoMachines();
   for (int i = 0; i < 2; ++i) holder.scenario.AwaitRecord(&pb::Record::has_register_member);
   holder.scenario.world.RunFor(100ms);
-  EXPECT_TRUE(holder.SurvivesPause([&] {
+  return holder.SurvivesPause([&] {
     Scenario& scenario = holder.scenario;
+    EXPECT_TRUE(scenario.LogsWithin(20s, &pb::Record::has_lead));
     User& writer = scenario.AddUser("writer2");  // It knows the newcomers.
     Task<Status> drop = scenario.testbed.witness.Drop(*writer.client, scenario.array, 1);
     EXPECT_EQ(scenario.Await(Scenario::Start(writer, std::move(drop))).message(), "");
     scenario.world.RunFor(20s);
-  }));
+  });
+}
+
+TEST(StoppedMachine, ThatIsAloneGivesNoOldCellsOnceNewcomersHaveTakenOver) {
+  EXPECT_TRUE(HeldCellsSurviveATakeover());
 }
 
 // As when one container is checkpointed.
@@ -361,6 +366,8 @@ TEST(Sabotage, StoppedClock) {
   EXPECT_FALSE(CellsHeldBeforeAJoinSurvivePause());
   active_sabotage = "drop-without-note";
   EXPECT_FALSE(HeldCellsSurviveDrop());
+  active_sabotage = "ignore-marks";
+  EXPECT_FALSE(HeldCellsSurviveATakeover());
   active_sabotage = "hear-one-notary";
   EXPECT_FALSE(NodesOfOneMachineGiveFreshCells());
 }

@@ -20,6 +20,8 @@ Task<> Nemesis::Crash(Machine& victim) {
   const Duration downtime = FaultLength();
   if (dice_.Chance(0.5)) {
     cluster_.Kill(victim, downtime);
+  } else if (dice_.Chance(0.5)) {
+    cluster_.PowerOff(victim, downtime);
   } else {
     cluster_.Reboot(victim, downtime);
   }
@@ -27,7 +29,8 @@ Task<> Nemesis::Crash(Machine& victim) {
 }
 
 Task<> Nemesis::CrashAll(Machine& /*victim*/) {
-  for (Machine& machine : cluster_.machines) cluster_.Reboot(machine, FaultLength());
+  const auto crash = dice_.Chance(0.5) ? &Cluster::PowerOff : &Cluster::Reboot;
+  for (Machine& machine : cluster_.machines) (cluster_.*crash)(machine, FaultLength());
   co_return;
 }
 

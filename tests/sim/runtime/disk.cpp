@@ -131,6 +131,7 @@ SimDisk::Contents SimDisk::Copy() const {
 }
 
 void SimDisk::Restore(const Contents& contents) {
+  was_restored_ = true;
   operations_.Interrupt();
   files_.clear();
   for (const auto& [name, image] : contents) files_[name] = std::make_shared<FileImage>(image);

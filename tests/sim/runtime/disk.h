@@ -45,6 +45,7 @@ class SimDisk final : public Disk {
   // For old and empty disks: `Restore(earlier)`, `Restore({})`.
   Contents Copy() const;
   void Restore(const Contents& contents);
+  bool was_restored() const { return was_restored_; }
   // For damage: `file(name).FlipBit(...)`, `file(name).Resize(...)`.
   FileImage& file(const std::string& name) { return *files_.at(name); }
   std::vector<FileEntry> entries() const;
@@ -64,6 +65,7 @@ class SimDisk final : public Disk {
 
   World& world_;
   std::map<std::string, std::shared_ptr<FileImage>> files_;
+  bool was_restored_ = false;
   Operations operations_;
 };
 
