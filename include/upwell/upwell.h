@@ -277,7 +277,7 @@ class Cluster {
   // Frees what only history holds of the name, for good.
   Status Purge(const std::string& name) const;
 
-  // These four take as long as they need, while the cluster answers. `progress` may be empty.
+  // These take as long as they need, while the cluster answers. `progress` may be empty.
   using Progress = std::function<void(std::int64_t shards_left)>;
   Status Flush(const Progress& progress = {}) const;
   // Has every change refused, or taken again, and then flushes.
@@ -289,6 +289,8 @@ class Cluster {
   // run again. Changes then stop waiting for its notary. If it is only paused, reads may be stale.
   Status DeclareDead(std::uint32_t node) const;
   Status Rebalance(const Progress& progress = {}) const;
+  // Rebalances, with 2 or 3 copies of each shard from now on.
+  Status SetCopies(int copies, const Progress& progress = {}) const;
 
   // Drops cached copies from every node's memory, and from its disk too if `disk`.
   Status Evict(bool disk) const;

@@ -30,7 +30,6 @@ if(UPWELL_SABOTAGE)
           forget-snapshots
           ignore-marks
           keep-written-steps-covered
-          notaries-cover-new-steps
           overwrite-without-note
           release-before-archived
           reuse-tickets
