@@ -46,7 +46,8 @@ Attached arrays still rely on a source that only grows, so they cannot go back t
 - Each moment makes write-back upload another image of the chunks that were overwritten. Three passes over 12 MiB while the archive was away uploaded 29 and 36 MiB, where
   they take under 15 MiB without history. So repeats are joined while writers wait for room.
 - Moments first gave way only once the archive had refused a write. A tester overwrote 4 MiB each second into an archive of 96 MiB, and writers then stopped for good: nothing is freed
-  until the backlog has been archived, and that no longer fitted. The test of the time flushed after every write, so it had no backlog. Now they give way while there is room for twice the backlog.
+  until the backlog has been archived, and that no longer fitted. The test of the time flushed after every write, so it had no backlog. Now they give way while there is room for four times the backlog.
+  Twice was too little: parity doubles a shard's lone object, and the next round needs room too. A 96 MiB archive with 12 MiB of live cycles then filled for good.
 - A moment holds lost cells as any snapshot does, so writing them again no longer clears the loss by itself. Nodes could purge such an array unasked. But its other cells may be the only
   way back from a mistake, and the missing object may yet be restored.
 

@@ -151,8 +151,14 @@ bool CanStandFor(const Catalog& catalog, const SnapshotEntry& earlier, const Sna
       return steps;
     };
     const auto then = catalog.Find(entry.array->id(), earlier);
-    return then && then->reverted_at == entry.array->reverted_at &&
-           written(*then).runs() == written(*entry.array).runs();
+    if (!then || then->reverted_at != entry.array->reverted_at) return false;
+    // A step that was not published then may have been half written.
+    RangeSet issued = written(*entry.array);
+    issued.Intersect(entry.array->published);
+    return written(*then).runs() == written(*entry.array).runs() &&
+           std::ranges::all_of(issued.runs(), [&then](const auto& run) {
+             return then->published.Covers(run.first, run.second);
+           });
   };
   return catalog.ForEachBelow(deed.name(), later, deed.inside() ? std::nullopt : std::optional(0),
                               was_there);

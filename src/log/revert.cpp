@@ -246,6 +246,12 @@ class Reverter {
       }
     }
     for (const auto& [name, labelled] : LabelledArrays(dataset)) {
+      const auto is_newer = [&](const std::string& one) {
+        return !IsCovered(one) && !present_.Find(catalog.names.at(one), moment_);
+      };
+      if (reverted.contains(name) && !present_.Find(catalog.names.at(name)) &&
+          std::ranges::any_of(labelled, is_newer))
+        return Misfit(name, "would label arrays that it did not label then", ParentOf(name));
       const auto ours =
           std::ranges::find_if(labelled, [&](auto& one) { return reverted.contains(one); });
       if (ours == labelled.end() || IsCovered(name) ||

@@ -178,6 +178,9 @@ def test_one_array_does_not_come_back_under_other_times(store, name, replaces):
         append(run, -1)
     with pytest.raises(upwell.InvalidArgument, match="may have had another 'time'"):
         store.revert(f"{name}/sst", at=store.history(name)[-1])
+    if replaces:
+        with pytest.raises(upwell.InvalidArgument, match="did not label then"):
+            store.revert(f"{name}/time", at=store.history(name)[-1])
 
 
 def test_a_revert_neither_outgrows_nor_deletes_what_keeps_no_history(store, name):
@@ -345,3 +348,34 @@ def test_a_rename_replaces_only_when_asked_and_never_what_holds_it(store, name):
     command(store, "rename", f"{name}/b", f"{name}/c", "--replace")
     group.rename("c", "d", replace=True)
     assert group.list() == ["d/x"] and group["d/x"][0] == 1
+
+
+@pytest.mark.parametrize("length", [0, 4])
+def test_an_open_view_refuses_a_step_that_a_revert_took(store, name, length):
+    forecast = store.create_group(name)
+    forecast.set_cycles("%Y-%m-%d", steps=4)
+    run = forecast.create_group("2027-01-01")
+    units = {"units": "days since 2027-01-01"}
+    days = run.create_array("time", length, "int64", dims="time", attrs=units)
+    count = run.create_array("count", (length, 3), "int16", dims=("time", "x"))
+    for step in range(2):
+        run.attrs["next_step"] = step
+        for array in (days, count):
+            if length:
+                array[step] = step
+            else:
+                array.append(np.full(array.shape[1:], step))
+        run.publish(step)
+    view = xr.open_dataset(forecast, view="best", cache=False)
+    store.revert(name, at=store.history(name)[0])
+    assert view["count"][0].values.tolist() == [0, 0, 0]
+    with pytest.raises(upwell.Dropped, match="open it again"):
+        view["count"][1].load()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 32 pieces are remembered")
+def test_an_overwrite_among_many_pieces_of_an_unfinished_step_has_a_moment(store, name):
+    series = store.create_array(f"{name}/a", (100, 60), "float32", dims=("time", "station"))
+    for station in [*range(50), 40]:
+        series[:, station] = station
+    assert store.history(name)

@@ -17,6 +17,7 @@ class Opened(NamedTuple):
 
     leader: int
     restarts: int  # The leader's.
+    published: list[range]
     label: int  # Zero if it has none.
     times: bytes
 
@@ -55,6 +56,7 @@ class Guard:
         own = self.session.open_array(self.arrays[part]).info()
         leader = self.session.open_array(run.leader).info()
         lost = {*steps_in(leader.withdrawn), *self._relabelled(run)}
+        lost |= {step for span in run.published for step in span} - {*steps_in(leader.published)}
         if not is_deaf:
             lost.update(stale_steps(own) if own.late else steps_in(own.withdrawn))
         self._seen[part] = (leader if is_deaf else own).restarts, lost
@@ -69,5 +71,5 @@ class Guard:
             return []
         now, dropped = kept_cells(self.session, run.label)
         before = np.frombuffer(run.times, f"V{now.itemsize}")
-        changed = np.flatnonzero(now[: len(before)].view(before.dtype) != before)
-        return [*map(int, np.setdiff1d(changed, dropped))]
+        changed = np.flatnonzero(now[: len(before)].view(before.dtype) != before[: len(now)])
+        return [*map(int, np.setdiff1d(changed, dropped)), *range(len(now), len(before))]

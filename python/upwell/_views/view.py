@@ -162,7 +162,9 @@ class _Builder:
             if not (part and part.leader and (run := self._line.runs.get(part))):
                 return None
             leader, times = part.leader.info, shared.setdefault(run.stored, run.stored)
-            return Opened(leader.id, leader.restarts, run.label.info.id if run.label else 0, times)
+            published = [range(span.start, span.stop) for span in leader.published]
+            label = run.label.info.id if run.label else 0
+            return Opened(leader.id, leader.restarts, published, label, times)
 
         return [*map(opened, self._levels[level])]
 

@@ -20,8 +20,9 @@ namespace {
 constexpr std::size_t kMostDeedsNamed = 4;
 constexpr int kTimeoutsPerHalving = 3;
 constexpr Duration kPeakHalfLife = 10min;
-// History leaves room for so many backlogs, and this part of the most room that there has been.
-constexpr int kReservedBacklogs = 2;
+// History leaves room for this backlog and the next, each of which parity may double.
+constexpr int kReservedBacklogs = 4;
+// It begins to give way earlier, by this part of the most room that there has been.
 constexpr int kReservedRoomDivisor = 5;
 
 std::string InUtc(std::int64_t time_us) {
@@ -133,18 +134,20 @@ Answered<HistoryMethod> HistoryService::Serve(const pb::HistoryRequest& request,
 }
 
 // Nothing is freed until the backlog has been archived, so once the archive is full it is too late.
-Task<bool> HistoryService::NeedsRoom() {
+Task<HistoryService::Room> HistoryService::RoomForHistory() {
   const double backlog_bytes =
       static_cast<double>(dirty_.BacklogBytes()) * std::ssize(log_.state().members);
   const double half_lives =
       Seconds(Now() - std::exchange(peak_at_, Now())) / Seconds(kPeakHalfLife);
   peak_backlog_bytes_ = std::max(backlog_bytes, peak_backlog_bytes_ * std::exp2(-half_lives));
-  if (backlog_bytes == 0 || log_.state().catalog->moments().empty()) co_return was_refused_();
+  const Room at_best = was_refused_() ? Room::kShort : Room::kEnough;
+  if (backlog_bytes == 0 || log_.state().catalog->moments().empty()) co_return at_best;
   const std::optional<std::int64_t> free_bytes = co_await archive_.FreeBytes();
-  if (!free_bytes || was_refused_()) co_return was_refused_();
+  if (!free_bytes) co_return at_best;
   most_free_bytes_ = std::max(most_free_bytes_, *free_bytes);
-  co_return *free_bytes - most_free_bytes_ / kReservedRoomDivisor <
-      std::llround(kReservedBacklogs * peak_backlog_bytes_);
+  const auto spare_bytes = *free_bytes - std::llround(kReservedBacklogs * peak_backlog_bytes_);
+  if (spare_bytes < 0) co_return Room::kNone;
+  co_return spare_bytes < most_free_bytes_ / kReservedRoomDivisor ? Room::kShort : at_best;
 }
 
 // Nobody knows how much room a moment holds, so the older half goes until there is enough. Room
@@ -153,7 +156,7 @@ Task<> HistoryService::Run(std::function<bool()> writers_wait) {
   std::int64_t gave_way_until_us = GaveWayUntilUs(log_.state());
   for (MonotonicTime next_turn = Now();;) {
     co_await Sleep(options_.upkeep_period);
-    const bool needs_room = co_await NeedsRoom();
+    const Room room = co_await RoomForHistory();
     const std::shared_ptr<const Catalog> catalog = log_.state().catalog;
     const auto& moments = catalog->moments();
     const std::int64_t until_us = GaveWayUntilUs(log_.state());
@@ -171,7 +174,7 @@ Task<> HistoryService::Run(std::function<bool()> writers_wait) {
     pb::HistoryEdit edit;
     if (log_.IsCommitter() && std::ranges::any_of(moments, has_expired)) {
       edit.set_expire(true);
-    } else if (Now() >= next_turn && needs_room) {
+    } else if (room == Room::kNone || (room == Room::kShort && Now() >= next_turn)) {
       const auto middle = std::next(moments.begin(), (std::ssize(moments) - 1) / 2);
       spdlog::warn("the archive is nearly full, so the history up to {} goes",
                    InUtc(middle->second->time_us));

@@ -38,7 +38,9 @@ class HistoryService {
   Answered<HistoryMethod> Serve(const pb::HistoryRequest& request, const Call& call);
 
  private:
-  Task<bool> NeedsRoom();
+  enum class Room { kEnough, kShort, kNone };
+
+  Task<Room> RoomForHistory();
   Task<> Log(pb::HistoryEdit edit);
 
   const LogView& log_;

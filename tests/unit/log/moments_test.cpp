@@ -95,6 +95,18 @@ TEST_F(Moments, ThinningKeepsTheOnlyMomentThatHasAStep) {
   EXPECT_EQ(All().size(), 300);
 }
 
+TEST_F(Moments, ThinningKeepsTheFirstThatHasAStepAsItWasPublished) {
+  for (int i = 0; i < 2; ++i, log_.time += 2s) Write({{0, 1}, {0, 10}});
+  pb::Edit edit;
+  edit.mutable_publish()->set_array(Raw(catalog().names.at("run/sst")));
+  edit.mutable_publish()->set_stop(1);
+  ASSERT_TRUE(Edit(edit).ok());
+  Write(first_step_);
+  edit.mutable_history()->set_thin_after(0);
+  ASSERT_TRUE(Edit(edit).ok());
+  EXPECT_EQ(All().size(), 2);
+}
+
 TEST_F(Moments, ThinningForWaitingWritersTakesOnlyLaterRepeats) {
   Write({{0, 2}, {0, 3000}});
   for (int i = 0; i < 5; ++i, log_.time += 2s) Write(first_step_);
