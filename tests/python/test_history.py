@@ -360,11 +360,10 @@ def test_an_open_view_refuses_a_step_that_a_revert_took(store, name, length):
     count = run.create_array("count", (length, 3), "int16", dims=("time", "x"))
     for step in range(2):
         run.attrs["next_step"] = step
-        for array in (days, count):
-            if length:
-                array[step] = step
-            else:
-                array.append(np.full(array.shape[1:], step))
+        if length:
+            days[step] = count[step] = step
+        else:
+            run.append({"time": [step], "count": np.full((1, 3), step)})
         run.publish(step)
     view = xr.open_dataset(forecast, view="best", cache=False)
     store.revert(name, at=store.history(name)[0])

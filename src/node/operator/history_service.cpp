@@ -141,12 +141,15 @@ Task<HistoryService::Room> HistoryService::RoomForHistory() {
       Seconds(Now() - std::exchange(peak_at_, Now())) / Seconds(kPeakHalfLife);
   peak_backlog_bytes_ = std::max(backlog_bytes, peak_backlog_bytes_ * std::exp2(-half_lives));
   const Room at_best = was_refused_() ? Room::kShort : Room::kEnough;
-  if (backlog_bytes == 0 || log_.state().catalog->moments().empty()) co_return at_best;
+  if (most_free_bytes_ > 0 && log_.state().catalog->moments().empty()) co_return at_best;
   const std::optional<std::int64_t> free_bytes = co_await archive_.FreeBytes();
   if (!free_bytes) co_return at_best;
   most_free_bytes_ = std::max(most_free_bytes_, *free_bytes);
   const auto spare_bytes = *free_bytes - std::llround(kReservedBacklogs * peak_backlog_bytes_);
-  if (spare_bytes < 0) co_return Room::kNone;
+  // A burst comes without warning, and may fill every journal.
+  const std::int64_t burst_bytes =
+      std::min(2 * options_.disk_bytes * std::ssize(log_.state().members), most_free_bytes_ / 2);
+  if (spare_bytes < 0 || *free_bytes < burst_bytes) co_return Room::kNone;
   co_return spare_bytes < most_free_bytes_ / kReservedRoomDivisor ? Room::kShort : at_best;
 }
 
