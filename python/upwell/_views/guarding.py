@@ -39,7 +39,7 @@ class Guard:
     arrays: list[int]
     # Of each array, or -1 if it is ordered by another dimension, and so hears of no restart.
     restarts: list[int]
-    # For a part that has restarted: its restarts when it was last looked at, and the steps it lost.
+    # For a part that has restarted: its restarts when it was last looked at, and the steps it kept.
     _seen: dict[int, tuple[int, set[int]]] = field(default_factory=dict)
 
     def holds(self, part: int, steps: range, restarts: int) -> bool:
@@ -49,16 +49,19 @@ class Guard:
             return True
         if is_deaf := opened < 0:
             opened, restarts = run.restarts, self.session.open_array(run.leader).info().restarts
-        seen, lost = self._seen.get(part, (opened, set()))
-        if restarts == seen and lost.isdisjoint(steps):
+        seen, kept = self._seen.get(part, (opened, {*steps}))
+        if restarts == seen and kept.issuperset(steps):
             return True
         own = self.session.open_array(self.arrays[part]).info()
         leader = self.session.open_array(run.leader).info()
-        lost = {*steps_in(leader.withdrawn), *self._relabelled(run)}
-        if not is_deaf:
-            lost.update(stale_steps(own) if own.late else steps_in(own.withdrawn))
-        self._seen[part] = (leader if is_deaf else own).restarts, lost
-        if lost.isdisjoint(steps):
+        # A revert unpublishes steps without withdrawing them.
+        kept = {*steps_in(leader.published)} - {*self._relabelled(run)}
+        if own.late and not is_deaf:
+            kept -= {*stale_steps(own), *steps_in(own.unwritten)}
+        elif not is_deaf:
+            kept &= {*steps_in(own.published)}
+        self._seen[part] = (leader if is_deaf else own).restarts, kept
+        if kept.issuperset(steps):
             return False
         raise Dropped(
             f"a step of {own.spec.name!r} was withdrawn after this view was opened; open it again"
@@ -68,6 +71,6 @@ class Guard:
         if not run.label:
             return []
         now, dropped = kept_cells(self.session, run.label)
-        before = np.frombuffer(run.times, f"V{now.itemsize}")
+        before = np.frombuffer(run.times, f"V{now.itemsize}")[: len(now)]
         changed = np.flatnonzero(now[: len(before)].view(before.dtype) != before)
         return [*map(int, np.setdiff1d(changed, dropped))]

@@ -19,7 +19,7 @@ from upwell._views.codings import Coding, Form
 from upwell._views.guarding import Guard
 from upwell._views.source import Source
 from upwell._views.sweeps import Taken
-from upwell.errors import NotFound
+from upwell.errors import Dropped, NotFound, OutOfRange
 
 
 @dataclass(frozen=True)
@@ -176,6 +176,10 @@ class Joined:
     def naming_what_has_gone(self, pieces: list[Piece]) -> Iterator[None]:
         try:
             yield
+        except OutOfRange as error:
+            raise Dropped(
+                f"{error}: it has shrunk since this view was opened; open it again"
+            ) from None
         except NotFound:
             session = self.source.session
             for part, _ in pieces if session.snapshot is None else ():
