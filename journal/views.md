@@ -41,3 +41,34 @@ of a running model. So the server takes a snapshot for `/current`, and keeps it 
 
 `test_views_at_random.py` compares views with xarray's own `concat` of the parts. `JointReads.AreNeverTornOrStale` makes 3,200 reads in the simulator beside a writer, and kills a node. Without the alignment of versions,
 57 of them were torn. With the notaries' answer ignored, 434 were stale.
+
+A model that tested history found that a view gave fill for a step which a revert had unpublished. The guard had looked only for withdrawn steps. It now asks which steps are still published.
+
+## Speed
+
+These are from one run of `./run scorecard 'interfaces/views/*'`, without its comparison with the last release, on four cores of a machine whose load was 90 to 195. So they are only hints. Every answer was checked.
+Each entry is Upwell's time in ms, and then the best peer's. The peer has the finished cube as one Zarr store in memory, so it joins nothing. The first three sizes have 10 variables of 8 steps of 8 × 16 cells.
+
+| Cycles × members | 3 × 5 | 30 × 31 | 300 × 31 | 3 × 31, one variable of 180 × 360 |
+| --- | --- | --- | --- | --- |
+| Open the cube | 34, 17 | 484, 13 | 9,869, 22 | 72, 23 |
+| Open the best series | 30, 20 | 847, 20 | 9,054, 26 | 74, 16 |
+| A slice across members | 1.3, 0.2 | 3.4, 1.5 | 4.0, 1.7 | 11, 31 |
+| The same in a sweep with no pause | 1.3, 0.5 | 5.2, 1.8 | 4.2, 2.2 | 12, 37 |
+| One place in all parts | 2.0, 1.0 | 41, 18 | 723, 302 | 14, 140 |
+| dask's mean of the members | 9, 8 | 72, 50 | 1,244, 467 | 483, 413 |
+| An area mean | 3.0, 1.9 | 40, 29 | 532, 481 | 153, 415 |
+| Export the newest cycle | 146, 164 | 1,783, 178 | 22,555, 259 | 639, 294 |
+| The first served map | 147, 18 | 2,601, 26 | 21,267, 21 | 245, 18 |
+
+The worst gap is the opening, which grows with the number of arrays. Two changes were made for speed, and judged by single profiles at 30 × 31.
+
+- Asking the client for each part's published steps took 196 ms, mostly to copy descriptions of arrays. Parts that are alike now share the answer, which takes 43 ms.
+- With a scale for each array, a slice across members took 6.5 to 8 ms, since xarray was asked to unpack each piece. It now takes 2.2 to 2.7 ms.
+
+What is left:
+
+- The listing is now over a third of an opening. A quarter of the client's time for it goes to the digest and the counts of dimensions in `Catalog::Put`, which no client uses.
+  Only a summary made by the nodes would stop the opening from growing with the forecast.
+- An export lists the forecast three times, and each worker of `serve` opens the view for itself.
+- A joint read sends one request for each array. For tiny pieces, fetching ahead only adds work unless the reader pauses.
