@@ -51,3 +51,26 @@ No lock in S3 stops a paused process from putting an old chunk. The ledger is sw
 became a group with a child `c` took its own old chunks for a stranger's files. An empty folder that a kill had left could also have blocked a scalar's chunk.
 
 The metadata that hides a replaced array was at first made from the new attributes. A test that waited for a new title then found it before the cells. That metadata now keeps the old ones.
+
+In one further run, followers of both kinds, in a directory and in S3, got 206 SIGKILLs during 733 changes and a node's crash. All four copies ended equal to the source.
+
+## Figures
+
+These are from `benchmarks/suites/mirroring.py`, in one run on a 32-core machine with a load of about 170, so they are only hints. The small forecast has 3 cycles of 10 variables
+and 8 steps of 180 × 360 floats, which is 62 MB. S3 is SeaweedFS on the same machine. The last two columns are the least and the most of five changes each, from the commit until a follower has finished.
+
+| Seconds | First copy | A run with nothing to do | A new step | An overwrite |
+| --- | --- | --- | --- | --- |
+| Small | 2.9 | 1.7 | 0.12 to 0.42 | 0.10 to 0.29 |
+| Ten times the steps | 12.1 | 0.9 | 0.18 to 0.34 | 0.05 to 0.22 |
+| Ten times the grid | 6.1 | 2.4 | 0.25 to 0.54 | 0.12 to 0.32 |
+| Ten times the cycles | 11.6 | 1.0 | 0.18 to 0.52 | 0.15 to 0.55 |
+| Small, in S3 | 2.4 | 1.7 | 0.17 to 0.50 | 0.07 to 0.29 |
+| Ten times the cycles, in S3 | 27.5 | 1.7 | 0.33 to 0.68 | 0.14 to 0.72 |
+| Small, as Icechunk in S3 | 7.5 | 3.0 | 0.49 to 0.79 | 0.27 to 0.54 |
+| Ten times the steps, as Icechunk in S3 | 21.1 | 1.4 | 0.53 to 0.95 | 0.31 to 0.43 |
+| 10,230 tiny arrays | 41.7 | 4.4 | 5.6 to 20.0 | 4.1 to 13.7 |
+
+So an update does not grow with the steps that are stored, but it does with the number of arrays. Each look lists them all, and the ledger and the top group's metadata name them all.
+Keeping each array's form between looks, and building documents only for an update, cut one look plus one update of 10,230 arrays from 5.3 to 6.7 s down to 3.5 to 3.7 s, at a lighter load. Going further needs a listing of
+only the entries that have changed.
