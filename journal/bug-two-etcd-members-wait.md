@@ -13,18 +13,24 @@ Take members A, B and C, and two histories.
 2. B is cut off at noon. A and C acknowledge a write, and the power fails. A is put back to how it was at noon, and C is only late.
 
 To start is right in the first, and serves old cells in the second. We concluded that A and B cannot tell them apart. That is true only if all of A
-goes back, by a snapshot of its whole disks, and no other machine has read the write. Any other way of getting an old disk leaves a trace.
+goes back, by a snapshot of its whole disks, no other machine has read the write, and the archive has no later pulse. Any other way of getting an old disk leaves a trace.
 
 ## The rule
 
-A majority starts without the rest if both of these hold. `etcd/cold_start.cpp` decides it.
+A majority starts without the rest if all of these hold. `etcd/cold_start.cpp` decides it.
 
 - **A majority runs, or has its original directories.** A member's directory has a file that holds its own inode and time of birth, written once
   the member has applied a new write. A copy has another, and counts as absent. A majority of true originals is just what Raft assumes.
 - **The nodes' bookmarks lie within the log that will lead.** A node that cannot reach etcd tells the waiting members its bookmark, and which nodes there are. A commit is acknowledged only
   once two machines have noted it. So if all machines but one have spoken from original disks, one of them has noted the last commit.
+- **So does the archive's newest pulse.** Each node lists the pulses before it speaks. The newest must lie between the log's last pulse and its end. Without the archive, the members wait.
 
-The first catches every copy of files, and the second a snapshot of etcd's disk. The nodes then still check the log against their bookmarks' checksums and the archive's pulses.
+The first catches a directory that was copied anew, but not `rsync`, which leaves the mark alone. The second catches a snapshot of etcd's disk, and the third one of a whole machine.
+The nodes then still check the log against their bookmarks' checksums.
+
+**A log's version.** A pulse is named for a version, and batches state none. But each record takes one version, and a pulse's record comes after its position. So counting records from each pulse in the
+write-ahead log gives a lower bound, which is exact if any pulse was logged with no record in between. A node that still runs tells its version too. If the bound is short and the last pulse was stored but not logged,
+the members wait without need. A version in each batch would end that, at the price of a change to the log's format.
 
 **Which log leads.** The members start one by one, longest log first, until they are a bare majority. That can elect nobody without the longest log's vote. A member that runs
 already has a process beside it, which reads its write-ahead log and tells the others how far it reaches.
@@ -37,10 +43,16 @@ acknowledged. When C returns, it catches up where no node can reach it, and its 
 
 ## What is given up
 
-History 2 is no longer caught if A's etcd and nodes go back by snapshots that keep the inodes, no machine but A and C had noted the write, and it came after the archive's last pulse or
-the archive is away. Other nodes note a batch within 100 ms, and pulses come every 2 s. Every disk that is there is then the same as in history 1, so no rule can both start and
+History 2 is not caught if A's etcd and nodes go back by snapshots that keep the inodes, no machine but A and C had noted the lost writes, and the archive has no pulse from after the first of them.
+Pulses come every 2 s, so those are the writes of the last 2 s or so, unless the archive took no pulses then or goes back too. Every disk that is there, and the archive, is then the same as in history 1, so no rule can both start and
 catch it. 0.4.0 caught it only by never starting. `ColdStart.AMajorityStartsUnlessAnOldDiskMayHaveLostAWrite` tries every set of machines that logged, noted, went back or stayed away, for three
 and five, and finds just this case.
+
+## The first rule lost writes
+
+It had only the first two conditions, and we claimed that no rule could do better. A tester, a model, showed otherwise before the release. It put A back by 10 s, and let C and the archive boot 30 s late.
+The nodes served old cells and wrote on the old log, where 0.4.0 lost nothing. With the archive there, the nodes stopped, but etcd had begun a term on the old log and refused C for good.
+That was the first of the options below, which we had ruled out ourselves. The archive had the trace all along, and nobody waited for it.
 
 ## Nodes that are long gone
 

@@ -15,17 +15,42 @@ using State = MemberStatus::State;
 
 constexpr std::size_t kMaxNodesNamed = 8;
 
-// The first quorum has those that run and the longest log. A shorter one's tail may be overruled.
-std::uint64_t ReachOfFirstQuorum(const std::vector<MemberStatus>& roll) {
-  const RaftPosition longest = std::ranges::max(roll, {}, &MemberStatus::log_end).log_end;
+struct LeadingLog {
   std::uint64_t reach = 0;
+  PulseRange pulses;
+};
+
+// The first quorum has those that run and the longest log. A shorter one's tail may be overruled.
+LeadingLog LogOfFirstQuorum(const std::vector<MemberStatus>& roll) {
+  const RaftPosition longest = std::ranges::max(roll, {}, &MemberStatus::log_end).log_end;
+  LeadingLog log;
   for (const MemberStatus& member : roll) {
+    if (member.state == State::kAbsent) continue;
     const bool leads = member.state == State::kRunning || member.log_end == longest;
-    if (member.state != State::kAbsent)
-      reach = std::max(reach,
-                       leads ? member.reach : std::min(member.reach, member.last_committed_batch));
+    const std::uint64_t kept =
+        leads ? member.reach : std::min(member.reach, member.last_committed_batch);
+    log.reach = std::max(log.reach, kept);
+    if (kept < member.reach) continue;
+    log.pulses = {std::max(log.pulses.logged, member.pulses.logged),
+                  std::max(log.pulses.end, member.pulses.end)};
   }
-  return reach;
+  return log;
+}
+
+// A machine's snapshot takes its nodes' bookmarks back too, but not the archive. Requires that no
+// node has read past the log's last batch.
+Status CheckArchiveAgrees(PulseRange log, const std::vector<pb::Testimony>& testimonies) {
+  std::uint64_t newest = 0;
+  for (const pb::Testimony& one : testimonies) {
+    newest = std::max(newest, one.newest_pulse());
+    log.end = std::max(log.end, one.version());
+  }
+  if (newest == 0 || newest < log.logged)
+    return {Code::kUnavailable, "no node has found the log's last pulse in the archive"};
+  if (newest <= log.end) return {};
+  return Error(Code::kUnavailable,
+               "the archive has seen version {}, and the members here have shown only version {}",
+               newest, log.end);
 }
 
 // Fewer machines may be in doubt than have noted each commit.
@@ -59,7 +84,7 @@ Status CheckAbsentAreNotNeeded(const std::vector<MemberStatus>& roll,
   };
   if (std::cmp_less(std::ranges::count_if(roll, is_sure), MajorityOf(roll.size())))
     return {Code::kUnavailable, "no majority of the members is here with its original data"};
-  const std::uint64_t reach = ReachOfFirstQuorum(roll);
+  const auto [reach, pulses] = LogOfFirstQuorum(roll);
   std::vector<const pb::Testimony*> best_informed;
   for (const pb::Testimony& one : testimonies) {
     if (one.batch() > reach) {
@@ -77,7 +102,7 @@ Status CheckAbsentAreNotNeeded(const std::vector<MemberStatus>& roll,
   Status status(Code::kUnavailable, "no node has said how far it has read the log");
   for (const pb::Testimony* one : best_informed) {
     status = CheckEnoughAreSure(one->witnesses(), testimonies);
-    if (status.ok()) break;
+    if (status.ok()) return CheckArchiveAgrees(pulses, testimonies);
   }
   return status;
 }

@@ -17,6 +17,7 @@ struct MemberStatus {
   std::uint64_t reach = 0;                 // The same. Zero for one that runs and has not told it.
   // Whether its directory is known to be no copy. For one that runs, that it is of this very etcd.
   bool is_original = false;
+  PulseRange pulses = {};  // Told together with `reach`.
 };
 
 enum class NextStep : std::uint8_t { kWait, kStart, kRejoin, kStandBack, kGiveUp, kNewRoster };
@@ -28,7 +29,7 @@ NextStep DecideStart(const std::vector<MemberStatus>& roll, int own, bool truste
 
 // Whether the absent members may be left out, or else why not. A majority must run or have their
 // original directories. And since the snapshot of a whole disk passes for the original, the nodes'
-// bookmarks must show that the log which will lead has every acknowledged commit.
+// bookmarks and the archive's pulses must both lie within the log that will lead.
 Status CheckAbsentAreNotNeeded(const std::vector<MemberStatus>& roll,
                                const std::vector<pb::Testimony>& testimonies);
 

@@ -37,7 +37,17 @@ Task<> SearchForRoster(OwnPlace& place) {
   }
 }
 
+PulseRange PulsesIn(const pb::MemberWord& word) {
+  return {word.logged_pulse(), word.end_version()};
+}
+
 }  // namespace
+
+void SetReach(pb::MemberWord& word, std::uint64_t reach, PulseRange pulses) {
+  word.set_reach(reach);
+  word.set_logged_pulse(pulses.logged);
+  word.set_end_version(pulses.end);
+}
 
 Task<MemberStatus> CallMember(OwnPlace& place, EtcdRoster roster, int member) {
   static const std::regex kWaiting(
@@ -55,7 +65,8 @@ Task<MemberStatus> CallMember(OwnPlace& place, EtcdRoster roster, int member) {
                          {std::stoull(found[3]), std::stoull(found[4])},
                          found[1].matched ? std::stoull(found[1]) : 0,
                          word.reach(),
-                         word.is_original()};
+                         word.is_original(),
+                         PulsesIn(word)};
 }
 
 Task<std::vector<MemberStatus>> CallRoll(OwnPlace& place, MemberStatus own) {
@@ -82,10 +93,10 @@ Task<Result<NextStep>> AwaitTurn(OwnPlace& place, int own, MemberStatus status,
                                  place.tls()));
   pb::MemberWord own_word;
   own_word.set_roster(FormatRoster(roster));
-  own_word.set_reach(status.reach);
+  SetReach(own_word, status.reach, status.pulses);
   own_word.set_is_original(status.is_original);
   std::map<std::uint32_t, pb::Testimony> testimonies;  // By node.
-  std::map<std::string, std::uint64_t> reaches;        // Of members that run, by address.
+  std::map<std::string, pb::MemberWord> reaches;       // Of members that run, by address.
   Scope tasks;
   tasks.Spawn(SearchForRoster(place));
   tasks.Spawn(ServeHttp(*listener, [&](HttpRequest request) -> Task<HttpResponse> {
@@ -100,7 +111,7 @@ Task<Result<NextStep>> AwaitTurn(OwnPlace& place, int own, MemberStatus status,
     place.Hear(word->roster());
     if (pb::Testimony said; said.ParseFromString(word->testimony()) && said.node() != 0)
       testimonies[said.node()] = said;
-    if (word->roster() == own_word.roster()) reaches[word->address()] = word->reach();
+    if (word->roster() == own_word.roster()) reaches[word->address()] = *word;
     co_return HttpResponse{200, FormatWord(own_word)};
   }));
   std::vector<int> absent;
@@ -119,7 +130,9 @@ Task<Result<NextStep>> AwaitTurn(OwnPlace& place, int own, MemberStatus status,
       // One of an earlier release says nothing. Nor does one of a new etcd that lacks this member.
       const auto told = reaches.find(roster.members[member]);
       hearing.roll[member].is_original = told != reaches.end() || roster.generation == 0;
-      if (told != reaches.end()) hearing.roll[member].reach = told->second;
+      if (told == reaches.end()) continue;
+      hearing.roll[member].reach = told->second.reach();
+      hearing.roll[member].pulses = PulsesIn(told->second);
     }
     if (const NextStep step = decide(hearing); step != NextStep::kWait) co_return step;
   }

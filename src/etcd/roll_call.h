@@ -16,6 +16,9 @@ Task<std::vector<MemberStatus>> CallRoll(OwnPlace& place, MemberStatus own = {})
 // Whether it takes a connection. A former member's certificate may no longer name its host.
 Task<bool> Listens(HostRuntime& runtime, std::string address);
 
+// Says how far a member's log goes.
+void SetReach(pb::MemberWord& word, std::uint64_t reach, PulseRange pulses);
+
 struct Hearing {
   std::vector<MemberStatus> roll;
   // How long just those members have been absent, and what the nodes have said in that time.

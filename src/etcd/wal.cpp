@@ -14,6 +14,7 @@
 #include "etcd/wal.pb.h"
 #include "host/posix.h"
 #include "host/services/etcd.pb.h"
+#include "log/records.pb.h"
 
 namespace upwell {
 namespace {
@@ -22,6 +23,7 @@ namespace fs = std::filesystem;
 using Record = pb::EtcdWalRecord;
 
 constexpr std::size_t kSectorBytes = 512;
+constexpr std::size_t kMaxPulseRecordBytes = 64;
 
 // A crash leaves whole sectors of the last write as they were: zeros.
 bool IsTorn(std::string_view frame, std::uint64_t offset) {
@@ -43,6 +45,18 @@ std::optional<LoggedAppend> AppendIn(const pb::EtcdWalRequest& request) {
   const auto& batch = txn.then(0).put();
   const auto& head = txn.then(1).put();
   return LoggedAppend{batch.key(), batch.value(), head.key(), head.value()};
+}
+
+// Each record takes one version, and a pulse's record comes after its position.
+void Extend(PulseRange& range, const LoggedAppend& append) {
+  pb::UnparsedBatch batch;
+  if (!batch.ParseFromString(append.batch)) return;
+  pb::Record record;
+  for (const std::string& bytes : batch.records()) {
+    if (bytes.size() <= kMaxPulseRecordBytes && record.ParseFromString(bytes))
+      range.logged = std::max(range.logged, record.pulse().position());
+    if (range.logged != 0) range.end = std::max(range.end, range.logged) + 1;
+  }
 }
 
 std::uint64_t NumberOf(const LoggedAppend& append) {
@@ -105,7 +119,9 @@ class LogReader {
     log_.reach = log_.last_committed_batch;
     for (const auto& [index, append] : uncommitted_) {
       log_.last_batch = std::max(log_.last_batch, NumberOf(append));
-      if (NumberOf(append) == log_.reach + 1) ++log_.reach;
+      if (NumberOf(append) != log_.reach + 1) continue;
+      ++log_.reach;
+      Extend(log_.pulses, append);
     }
     if (head_keys_.size() > 1) log_.reach = 0;
     return std::move(log_);
@@ -158,6 +174,7 @@ class LogReader {
       if (RaftPosition{snapshot.term(), snapshot.index()} > log_.end) {
         uncommitted_.clear();
         log_.last_committed_batch = 0;
+        log_.pulses = {};
       }
       log_.end = std::max(log_.end, RaftPosition{snapshot.term(), snapshot.index()});
     } else if (record.type() == Record::METADATA && metadata.ParseFromString(record.data())) {
@@ -165,8 +182,10 @@ class LogReader {
     } else if (record.type() == Record::STATE && state_.ParseFromString(record.data())) {
       while (!uncommitted_.empty() && uncommitted_.begin()->first <= state_.commit()) {
         log_.last_committed_append = std::move(uncommitted_.extract(uncommitted_.begin()).mapped());
-        log_.last_committed_batch =
-            std::max(log_.last_committed_batch, NumberOf(*log_.last_committed_append));
+        const LoggedAppend& append = *log_.last_committed_append;
+        if (NumberOf(append) <= log_.last_committed_batch) continue;  // Another came first.
+        log_.last_committed_batch = NumberOf(append);
+        Extend(log_.pulses, append);
       }
     } else if (record.type() != Record::CHECKSUM) {
       return Error(Code::kInvalidArgument,

@@ -30,6 +30,13 @@ struct LoggedAppend {
   bool met_alarm = false;  // Raft commits a request even if a full etcd then refuses it.
 };
 
+// What a log can be compared with the archive by. Both are versions, and zero if it shows no pulse.
+struct PulseRange {
+  std::uint64_t logged = 0;  // The position of its last pulse.
+  // It reaches at least this far. That is exact if any pulse was logged right after its position.
+  std::uint64_t end = 0;
+};
+
 struct MemberLog {
   RaftPosition end;  // The last entry that etcd would find there.
   std::uint64_t member_id = 0;
@@ -43,6 +50,7 @@ struct MemberLog {
   // Where Upwell's log would end if all of its entries were committed. Zero if that is unknown, as
   // when several clusters share this etcd.
   std::uint64_t reach = 0;
+  PulseRange pulses;  // Of the batches up to there.
 };
 
 // Empty if there is no entry, or if the log is damaged other than by a torn last write. Fails if

@@ -42,7 +42,7 @@ Task<> TellReach(const OwnPlace& place, int own, const std::vector<MemberStatus>
   pb::MemberWord word;
   word.set_roster(FormatRoster(roster));
   word.set_address(roster.members[own]);
-  word.set_reach(log->reach);
+  SetReach(word, log->reach, log->pulses);
   for (const int member : waiting)
     co_await TellMember(place.runtime(), *place.tls(), PeerAddressOf(roster.members[member]), word);
 }

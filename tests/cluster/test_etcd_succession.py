@@ -25,6 +25,8 @@ def await_marks(site, machines):
     marks = [site.root / f"etcd-{machine}/member/original" for machine in machines]
     marks += [node / "witnesses" for node in site.root.glob("node-?")]
     wait_until(lambda: all(mark.exists() and mark.read_bytes() for mark in marks))
+    # The second pulse is stored once the first is in the log.
+    wait_until(lambda: len(list(site.root.glob("archive/cluster/*-*-*"))) > 1)
 
 
 def boot(site, *machines):
@@ -110,6 +112,32 @@ def test_an_old_disk_and_a_member_that_lags_wait_for_the_third(site, old):
         await_log(site, name, "original data" if old == "a whole machine" else "has read batch")
     boot(site, 3)
     count_on(site, 2)
+
+
+def test_a_snapshot_of_a_whole_machine_waits_for_the_archive_which_gives_it_away(site):
+    root = site.root
+    await_marks(site, MACHINES)
+    site.stop("etcd", 2)
+    site.stop("node", 2)
+    count_on(site, 1)
+    bookmark = root / "node-1/log-bookmark"
+    old_bookmark = bookmark.read_bytes()
+    copy_running(site.running["etcd", 1].pid, root / "etcd-1", root / "old-etcd")
+    count_on(site, 2)
+    count_on(site, 3)  # Its flush leaves a pulse after the write before.
+    stop_all(site)
+    bookmark.write_bytes(old_bookmark)  # Both directories keep the files that mark them.
+    for folder in ("member/wal", "member/snap"):
+        put_back(root / "old-etcd" / folder, root / "etcd-1" / folder)
+    (root / "archive/cluster").rename(root / "away")
+    boot(site, 1, 2)
+    for name in ("etcd-1", "etcd-2"):
+        await_log(site, name, "no node has found the log's last pulse")
+    (root / "away").rename(root / "archive/cluster")
+    for name in ("etcd-1", "etcd-2"):
+        await_log(site, name, "the archive has seen version")
+    boot(site, 3)
+    count_on(site, 4)
 
 
 def test_every_first_machine_dies_in_turn_and_the_rest_outlast_a_power_cut(tmp_path):

@@ -1,5 +1,6 @@
 #include "node/member/log_finder.h"
 
+#include "node/archive/markers.h"
 #include "node/member/small_file.h"
 
 namespace upwell {
@@ -12,6 +13,7 @@ constexpr std::int64_t kMaxRosterBytes = 16 * kKiB;
 constexpr Duration kLookGapPerNode = 10ms;
 // A deposed committer may have put an older roster back.
 constexpr Duration kPublishAgainAfter = 10min;
+constexpr Duration kListingPatience = 10s;
 
 }  // namespace
 
@@ -46,6 +48,7 @@ pb::Testimony LogFinder::OwnTestimony() const {
              .node = Raw(id),
              .batch = state.last_batch};
     testimony.set_is_sure(true);
+    testimony.set_version(Raw(state.version));
   }
   testimony.set_cluster_id(place.cluster_id);
   testimony.set_life(place.life);
@@ -54,10 +57,23 @@ pb::Testimony LogFinder::OwnTestimony() const {
   return testimony;
 }
 
+// Of any life, since a later life has later versions.
+Task<Version> LogFinder::NewestPulse(std::uint64_t cluster_id) {
+  const auto markers =
+      co_await Within(Now() + kListingPatience, ReadMarkers(unguarded_, cluster_id));
+  if (!markers || !markers->ok() || (*markers)->pulses.empty()) co_return Version{};
+  co_return (*markers)->pulses.back().position;
+}
+
 Task<> LogFinder::TestifyWhileLost(LogServers& servers) {
   for (;;) {
     co_await Sleep(Period());
-    if (IsLost()) co_await servers.Testify(OwnTestimony().SerializeAsString());
+    if (!IsLost()) continue;
+    const std::uint64_t cluster_id = OwnTestimony().cluster_id();
+    const Version pulse = co_await NewestPulse(cluster_id);
+    pb::Testimony testimony = OwnTestimony();  // It may have read on meanwhile.
+    testimony.set_newest_pulse(Raw(pulse));
+    co_await servers.Testify(testimony.SerializeAsString());
   }
 }
 

@@ -33,6 +33,7 @@ class LogFinder {
   bool IsLost() const { return !HasRegistered() || follower_.HasGap(); }
   Duration Period() const;
   pb::Testimony OwnTestimony() const;
+  Task<Version> NewestPulse(std::uint64_t cluster_id);
   Task<> TestifyWhileLost(LogServers& servers);
   Task<> UseArchive(LogServers& servers);
   Task<Status> Publish(std::string roster);

@@ -40,10 +40,11 @@ TEST(RollCall, AMemberWithoutALogNeverStarts) {
   EXPECT_EQ(DecideStart({empty, empty, empty}, 0, false), NextStep::kGiveUp);
 }
 
-constexpr std::uint64_t kWrite = 8;  // The batch of the last acknowledged commit.
+constexpr std::uint64_t kWrite = 8;     // The batch of the last acknowledged commit.
+constexpr std::uint64_t kOldPulse = 2;  // Here each batch takes one version.
 
 MemberStatus Waiting(std::uint64_t batch, bool is_original = true) {
-  return {State::kWaiting, {1, batch}, batch - 1, batch, is_original};
+  return {State::kWaiting, {1, batch}, batch - 1, batch, is_original, {kOldPulse, batch}};
 }
 
 pb::Testimony Said(int node, std::uint64_t batch, const std::vector<int>& machines,
@@ -52,6 +53,7 @@ pb::Testimony Said(int node, std::uint64_t batch, const std::vector<int>& machin
   said.set_node(node);
   said.set_batch(batch);
   said.set_is_sure(true);
+  said.set_newest_pulse(kOldPulse);
   pb::Witnesses& list = *said.mutable_witnesses();
   list.set_bookmarks(bookmarks);
   for (const int machine : machines) {
@@ -78,7 +80,7 @@ struct PowerCut {
   unsigned old;
   OldDisk kind;
 
-  bool Starts() const {
+  bool Starts(std::uint64_t newest_pulse = kOldPulse) const {
     using enum OldDisk;
     const bool node_is_old = kind != kCopyOfEtcd && kind != kSnapshotOfEtcd;
     std::vector<int> all;
@@ -93,6 +95,7 @@ struct PowerCut {
       const bool forgot = is_in(old) && node_is_old;
       testimonies.push_back(Said(i + 1, kWrite - (forgot || !is_in(noted)), all, machines / 2 + 1));
       testimonies.back().set_is_sure(!forgot || kind == kSnapshotOfAll);
+      testimonies.back().set_newest_pulse(newest_pulse);
     }
     return CheckAbsentAreNotNeeded(roll, testimonies).ok();
   }
@@ -108,9 +111,12 @@ TEST(ColdStart, AMajorityStartsUnlessAnOldDiskMayHaveLostAWrite) {
       for (const unsigned old : minorities) {
         cut.old = old;
         const bool is_lost = (cut.logged & ~cut.absent & ~old) == 0;
-        ASSERT_TRUE(old != 0 || cut.Starts());
+        ASSERT_TRUE(old != 0 || (cut.Starts() && cut.Starts(kWrite)));
         for (int kind = 0; is_lost && kind <= static_cast<int>(OldDisk::kSnapshotOfAll); ++kind) {
           cut.kind = static_cast<OldDisk>(kind);
+          if (cut.kind == OldDisk::kSnapshotOfAll) {
+            ASSERT_FALSE(cut.Starts(kWrite) || cut.Starts(/*newest_pulse=*/0));
+          }
           // Every disk that is here is then just as a power cut before the write would leave it.
           const bool left_no_trace =
               cut.kind == OldDisk::kSnapshotOfAll && (cut.noted & ~cut.absent & ~old) == 0;
@@ -127,6 +133,23 @@ TEST(ColdStart, AMajorityStartsUnlessAnOldDiskMayHaveLostAWrite) {
       }
     }
   }
+}
+
+TEST(ColdStart, TheArchiveMustHaveTheLogsLastPulseAndNonePastItsEnd) {
+  const std::vector roll = {Waiting(kWrite), Waiting(kWrite - 3), MemberStatus()};
+  const auto starts = [&](std::uint64_t first, std::uint64_t second, std::uint64_t version = 0) {
+    std::vector said = {Said(1, kWrite, {1, 2, 3}), Said(2, kWrite, {1, 2, 3})};
+    said[0].set_newest_pulse(first);
+    said[1].set_newest_pulse(second);
+    said[1].set_version(version);
+    return CheckAbsentAreNotNeeded(roll, said).ok();
+  };
+  EXPECT_FALSE(starts(0, 0));
+  EXPECT_FALSE(starts(kOldPulse - 1, 0));
+  EXPECT_TRUE(starts(kOldPulse, 0));
+  EXPECT_TRUE(starts(0, kWrite));
+  EXPECT_FALSE(starts(kWrite + 1, kOldPulse));
+  EXPECT_TRUE(starts(kWrite + 1, kOldPulse, /*version=*/kWrite + 1));
 }
 
 TEST(ColdStart, AMachineIsInDoubtIfAnyOfItsNodesIsOrIsOfAnotherLife) {

@@ -11,6 +11,7 @@
 
 #include "etcd/wal.pb.h"
 #include "host/services/etcd.pb.h"
+#include "log/records.pb.h"
 
 namespace upwell {
 namespace {
@@ -57,6 +58,24 @@ class EtcdLog : public testing::Test {
     return EndOfEtcdLog(dir);
   }
 
+  MemberLog AfterAppend(int number, const std::string& batch,
+                        const std::string& head_key = "head") {
+    etcd::Txn txn;
+    txn.add_then()->mutable_put()->set_value(batch);
+    etcd::Put& head = *txn.add_then()->mutable_put();
+    head.set_key(head_key);
+    head.set_value(std::to_string(number));
+    pb::EtcdWalRequest request;
+    request.set_txn(txn.SerializeAsString());
+    pb::EtcdWalEntry entry;
+    entry.set_index(++appends);
+    entry.set_request(request.SerializeAsString());
+    Add(Record::ENTRY, entry.SerializeAsString());
+    EXPECT_TRUE(End().ok());
+    return *ReadEtcdLog(dir);
+  }
+
+  std::uint64_t appends = 0;
   const fs::path dir = testing::TempDir() + "upwell-wal-" + std::to_string(getpid());
   boost::crc_optimal<32, 0x1EDC6F41, 0xFFFFFFFF, 0xFFFFFFFF, true, true> crc;
   std::vector<std::string> segments;
@@ -98,26 +117,32 @@ TEST_F(EtcdLog, AMemberStartsOnWhatTheDiskHasAndNotOnThePageCache) {
 }
 
 TEST_F(EtcdLog, ItsReachCountsOnlyAppendsThatCanSucceedInOneClustersLog) {
-  std::uint64_t index = 0;
   const auto reach_after = [&](int batch, const std::string& head_key = "head") {
-    etcd::Txn txn;
-    txn.add_then()->mutable_put();
-    etcd::Put& head = *txn.add_then()->mutable_put();
-    head.set_key(head_key);
-    head.set_value(std::to_string(batch));
-    pb::EtcdWalRequest request;
-    request.set_txn(txn.SerializeAsString());
-    pb::EtcdWalEntry entry;
-    entry.set_index(++index);
-    entry.set_request(request.SerializeAsString());
-    Add(Record::ENTRY, entry.SerializeAsString());
-    EXPECT_TRUE(End().ok());
-    return ReadEtcdLog(dir)->reach;
+    return AfterAppend(batch, "", head_key).reach;
   };
   EXPECT_EQ(reach_after(1), 1);
   EXPECT_EQ(reach_after(3), 1);  // A deposed leader was given it.
   EXPECT_EQ(reach_after(2), 2);
   EXPECT_EQ(reach_after(3, "another head"), 0);
+}
+
+TEST_F(EtcdLog, ItsPulsesTellItsVersionAndNeverALaterOne) {
+  using Range = std::pair<std::uint64_t, std::uint64_t>;
+  const auto range_after = [&](int number, const std::vector<int>& positions) {
+    pb::EtcdWalState state;
+    state.set_commit(appends);
+    Add(Record::STATE, state.SerializeAsString());
+    pb::Batch batch;
+    for (const int position : positions)
+      batch.add_records()->mutable_pulse()->set_position(position);
+    const PulseRange range = AfterAppend(number, batch.SerializeAsString()).pulses;
+    return Range(range.logged, range.end);
+  };
+  EXPECT_EQ(range_after(1, {0, 0, 0}), Range(0, 0));
+  EXPECT_EQ(range_after(2, {2, 0}), Range(2, 4));  // It is at 5, but the pulse came late.
+  EXPECT_EQ(range_after(2, {3, 0}), Range(2, 4));  // Another node appended first.
+  EXPECT_EQ(range_after(3, {5}), Range(5, 6));
+  EXPECT_EQ(range_after(4, {0, 6, 0}), Range(6, 9));
 }
 
 TEST_F(EtcdLog, ATornLastWriteDoesNotCount) {
