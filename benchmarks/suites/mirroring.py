@@ -44,7 +44,7 @@ def check(root: Any, target: str, is_icechunk: bool) -> None:
         store: Any = place.root
         if is_icechunk:
             store = repositories.opened(target).readonly_session("main").store
-        copy = zarr.open_group(store, mode="r")
+        copy: Any = zarr.open_group(store, mode="r")
         for path in (f"{cycle}/{name}" for cycle in root for name in ["time", *VARIABLES]):
             assert np.array_equal(copy[path][...], root[path][...], equal_nan=True), path
 
