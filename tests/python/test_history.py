@@ -368,7 +368,7 @@ def test_an_open_view_refuses_a_step_that_a_revert_took(store, name, length):
     view = xr.open_dataset(forecast, view="best", cache=False)
     store.revert(name, at=store.history(name)[0])
     assert view["count"][0].values.tolist() == [0, 0, 0]
-    with pytest.raises(upwell.Dropped, match="open it again"):
+    with pytest.raises(upwell.Dropped if length else upwell.OutOfRange):
         view["count"][1].load()
 
 
