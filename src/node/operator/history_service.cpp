@@ -157,14 +157,24 @@ Task<HistoryService::Room> HistoryService::RoomForHistory() {
 // comes free only with the next recovery point, which every node must give time for.
 Task<> HistoryService::Run(std::function<bool()> writers_wait) {
   std::int64_t gave_way_until_us = GaveWayUntilUs(log_.state());
+  Version gave_way_at{};
   for (MonotonicTime next_turn = Now();;) {
     co_await Sleep(options_.upkeep_period);
+    // The room is needed before the next burst, so write-back does not wait for its interval.
+    const Version point = log_.machine().checkpoint().version;
+    if (log_.IsCommitter() && point < gave_way_at && log_.state().recoverable >= point) {
+      std::vector<pb::Record> records(1);
+      records.front().set_checkpoint(true);
+      std::ignore = co_await appender_.Propose(std::move(records));
+    }
     const Room room = co_await RoomForHistory();
     const std::shared_ptr<const Catalog> catalog = log_.state().catalog;
     const auto& moments = catalog->moments();
     const std::int64_t until_us = GaveWayUntilUs(log_.state());
-    if (std::exchange(gave_way_until_us, until_us) != until_us)
+    if (std::exchange(gave_way_until_us, until_us) != until_us) {
       next_turn = Now() + kTimeoutsPerHalving * options_.failure_timeout;
+      if (room != Room::kEnough || moments.empty()) gave_way_at = log_.state().version;
+    }
     if (moments.empty() || log_.state().closed) continue;
     const auto has_expired = [now_us = runtime_.UnixTime() / 1us](const auto& entry) {
       return HasExpired(*entry.second, now_us);
