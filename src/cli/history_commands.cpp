@@ -69,7 +69,9 @@ Status PurgeName(const Cluster& cluster, const Arguments& arguments) {
   if (arguments.contains("name") == arguments.contains("all"))
     return Error(Code::kInvalidArgument, "give either NAME or --all");
   if (arguments.contains("all")) {
-    return WithClient(arguments, [](HostRuntime& /*runtime*/, Client& client) { return PurgeHistory(client, ""); });
+    return WithClient(arguments, [](HostRuntime& /*runtime*/, Client& client) {
+      return PurgeHistory(client, "");
+    });
   }
   return cluster.Purge(arguments.at("name"));
 }
@@ -95,7 +97,10 @@ std::vector<Command> HistoryCommands() {
           "keep-history", "Say for how long changes can be undone", "upwell keep-history ocean 7d",
           {name, {"TIME", "Such as 12h or 7d, or none", Option::kRequired}}, KeepHistoryOf),
       ClusterCommand("purge", "Free what only history holds of an array or a group, for good",
-                     "upwell purge scratch/run-7", {{"NAME", "An array or a group, which may have been deleted"}, {"--all", "The history of everything", Option::kFlag}}, PurgeName),
+                     "upwell purge scratch/run-7",
+                     {{"NAME", "An array or a group, which may have been deleted"},
+                      {"--all", "The history of everything", Option::kFlag}},
+                     PurgeName),
   };
 }
 

@@ -368,7 +368,7 @@ def test_an_open_view_refuses_a_step_that_a_revert_took(store, name, length):
     view = xr.open_dataset(forecast, view="best", cache=False)
     store.revert(name, at=store.history(name)[0])
     assert view["count"][0].values.tolist() == [0, 0, 0]
-    with pytest.raises(upwell.Dropped if length else upwell.OutOfRange):
+    with pytest.raises(upwell.Dropped, match="open it again"):
         view["count"][1].load()
 
 
@@ -377,4 +377,21 @@ def test_an_overwrite_among_many_pieces_of_an_unfinished_step_has_a_moment(store
     series = store.create_array(f"{name}/a", (100, 60), "float32", dims=("time", "station"))
     for station in [*range(50), 40]:
         series[:, station] = station
+    assert store.history(name)
+
+
+@pytest.mark.xfail(strict=True, raises=(upwell.NotFound, AssertionError), reason="it goes by name")
+def test_a_renamed_array_is_opened_as_it_was_by_its_new_name(store, name):
+    store.create_array(f"{name}/old", 1, "int8")[0] = 1
+    then = time.time()
+    store[f"{name}/old"][0] = 2
+    store.rename(f"{name}/old", f"{name}/new")
+    assert store.open(f"{name}/new", at=then)[0] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is no deed")
+def test_a_change_of_cycles_has_a_moment(store, name):
+    forecast = store.create_group(name)
+    for steps in (4, 5):
+        forecast.set_cycles("%Y-%m-%d", steps=steps)
     assert store.history(name)

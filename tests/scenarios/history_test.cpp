@@ -103,7 +103,7 @@ TEST_F(ArrayWithHistory, GivesNoCellsThatWereFetchedAheadBeforeARevert) {
 }
 
 TEST_F(ArrayWithHistory, LosesItsOldestMomentsWhenTheArchiveIsFull) {
-  scenario_.cluster.archive.capacity_bytes = 24 * kBytes;
+  scenario_.cluster.archive.capacity_bytes = 48 * kBytes;  // History gets at most half.
   for (char value = '0'; value < '0' + 40; ++value) {
     world_.RunFor(2s);  // So that they are no burst.
     Fill(value);

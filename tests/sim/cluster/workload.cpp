@@ -4,12 +4,12 @@
 
 #include "client/catalog/admin.h"
 #include "client/catalog/history.h"
-#include "sim/cluster/undoer.h"
 #include "client/catalog/layouts.h"
 #include "client/catalog/snapshots.h"
 #include "client/cluster/metadata.h"
 #include "client/read/layout_read.h"
 #include "client/write/write.h"
+#include "sim/cluster/undoer.h"
 
 namespace upwell::sim {
 namespace {
@@ -39,13 +39,15 @@ Workload::Workload(Testbed& testbed, Severity severity)
       witness_(testbed.witness),
       dice_(testbed.world.dice()),
       severity_(severity),
-      small_box_chance_(dice_.OneOf({0.1, 0.4, 0.9})), keeps_history_(dice_.Chance(0.3)) {
+      small_box_chance_(dice_.OneOf({0.1, 0.4, 0.9})),
+      keeps_history_(dice_.Chance(0.3)) {
   hot_region_ = RandomBox(witness_.arrays.front());
   actions_.insert(actions_.end(), dice_.OneOf({6, 20, 40}), &Workload::Write);
   actions_.insert(actions_.end(), dice_.OneOf({6, 20, 40}), &Workload::Read);
-  for (const Action rare : {&Workload::Sweep, &Workload::Poll, &Workload::Hammer, &Workload::Append,
-                            &Workload::Follow, &Workload::Drop, &Workload::UseSnapshot,
-                            &Workload::UseLastingSnapshot, &Workload::UseScratchArray, &Workload::Undo}) {
+  for (const Action rare :
+       {&Workload::Sweep, &Workload::Poll, &Workload::Hammer, &Workload::Append, &Workload::Follow,
+        &Workload::Drop, &Workload::UseSnapshot, &Workload::UseLastingSnapshot,
+        &Workload::UseScratchArray, &Workload::Undo}) {
     actions_.insert(actions_.end(), dice_.OneOf({0, 1, 3}), rare);
   }
   if (severity != Severity::kMild && dice_.Chance(0.4)) {
