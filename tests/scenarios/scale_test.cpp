@@ -4,6 +4,7 @@
 #include "node/member/canvass.h"
 #include "node/replica/log_pages.h"
 #include "scenarios/scenario.h"
+#include "wire/methods.h"
 
 namespace upwell::sim {
 namespace {
@@ -131,6 +132,25 @@ TEST_F(SomeNodes, ThatAreLateToGreetAReaderGetNoSecondConnection) {
   ASSERT_TRUE(scenario.Await(scenario.Read(user, scenario.whole_step)).ok());
   scenario.world.RunFor(100ms);
   EXPECT_LE(costs.connections["user"], cluster.machines.size() + 2);  // It follows two maps.
+}
+
+TEST_F(SomeNodes, KeepAStepsWritesCombinedWhenTheCommitterIsReplaced) {
+  user.client->SetCombines(true);
+  scenario.Committer().process->Pause();
+  std::int64_t lone_commits = 0;
+  scenario.Hold([&](const Message& message) {
+    lone_commits += message.Calls<CommitMethod>() ? 1 : 0;
+    return false;
+  });
+  std::vector<Future<Status>> ranks;
+  for (std::int64_t rank = 0; rank < 160; ++rank) {
+    const std::int64_t y = rank / 16;
+    const std::int64_t x = rank % 16;
+    ranks.push_back(scenario.Write(user, {{0, 1}, {y, y + 1}, {x, x + 1}}));
+  }
+  for (const Future<Status>& rank : ranks) EXPECT_TRUE(scenario.Await(rank).ok());
+  scenario.Release();
+  EXPECT_LT(lone_commits, 40);
 }
 
 TEST_F(SomeNodes, RestartThoughTheOneThatWouldGatherIsSilent) {

@@ -6,13 +6,13 @@
 #include "base/histogram.h"
 #include "node/access/forwarder.h"
 #include "node/access/receipts.h"
+#include "node/committer/bookmark_waits.h"
 #include "node/committer/checkpointer.h"
 #include "node/committer/collectives.h"
 #include "node/committer/log_shares.h"
 #include "node/committer/writer_queue.h"
 #include "node/common/options.h"
 #include "node/common/pacer.h"
-#include "node/replica/log_bookmark.h"
 #include "node/replica/log_view.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
@@ -33,7 +33,7 @@ class CommitService {
         pacer_(pacer),
         barriers_(barriers),
         appender_(appender),
-        bookmark_(bookmark),
+        bookmark_(log, bookmark),
         checkpointer_(checkpointer),
         caller_(caller),
         forwarder_(forwarder),
@@ -70,7 +70,7 @@ class CommitService {
   Pacer& pacer_;
   Barriers& barriers_;
   Appender& appender_;
-  LogBookmark& bookmark_;
+  BookmarkWaits bookmark_;
   Checkpointer& checkpointer_;
   Caller& caller_;
   Forwarder& forwarder_;

@@ -147,11 +147,21 @@ Task<Result<Version>> Combiner::Commit(Batch& batch, const Origin& from) {
     change.set_began(std::min(change.began(), write.began()));
   change.set_asked_at(change.began());
   if (!AddParts(batch.writes, change).ok()) co_return Version{};
-  const auto answer = co_await forwarder_.Commit(forwarded, batch.deadline);
-  if (!answer.ok()) co_return Status(Code::kUnavailable, answer.status().message());
-  client_->NoteMapVersion(answer->map_version());
-  const bool committed = answer->verdict() == pb::CommitResponse::VERDICT_COMMITTED;
-  co_return committed ? Version{answer->version()} : Version{};
+  // A new committer gets the same request, or each of a step's ranks would come to it alone.
+  for (Status doubt;;) {
+    const MemberId asked = log_.state().committer;
+    const auto answer = co_await forwarder_.Commit(forwarded, batch.deadline);
+    if (answer.ok()) {
+      client_->NoteMapVersion(answer->map_version());
+      if (answer->verdict() == pb::CommitResponse::VERDICT_COMMITTED)
+        co_return Version{answer->version()};
+    } else {
+      doubt = Status(Code::kUnavailable, answer.status().message());
+    }
+    if (log_.state().committer != asked && Now() < batch.deadline) continue;
+    UPWELL_CO_TRY(doubt);
+    co_return Version{};
+  }
 }
 
 }  // namespace upwell
