@@ -36,5 +36,6 @@ void BindBatch(nanobind::module_& module);
 void BindJoint(nanobind::module_& module);
 void BindStream(nanobind::module_& module);
 void BindCluster(nanobind::module_& module);
+void BindChanges(nanobind::module_& module);
 
 }  // namespace upwell::python
