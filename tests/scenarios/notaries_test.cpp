@@ -254,6 +254,16 @@ TEST_F(Notaries, ARebootOfAllNeedsNoOperator) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
+TEST_F(Notaries, NorDoesOneAfterWhichTwoOfThemSoonDie) {
+  const Box box = ChunkAwayFrom(others);
+  world.Run(scenario.testbed.Flush());
+  for (Machine& machine : scenario.cluster.machines) scenario.cluster.Reboot(machine, 10ms);
+  world.RunFor(4s);
+  for (Machine* notary : others) scenario.cluster.PowerOff(*notary, 1h);
+  EXPECT_LT(Write(box), 9s);
+  EXPECT_EQ(Finish(), "");
+}
+
 TEST_F(Notaries, TwoThatStopInGoodOrderLeaveNothingToWaitFor) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
@@ -325,6 +335,7 @@ TEST_F(Notaries, AWriteOutdatesOnlyTheChunksInLineWithIt) {
 
 // Rows stand for an ensemble's members, and columns for its fields.
 TEST_F(Notaries, AFieldOfAllMembersIsThereOnceTheOneThatLagsHasWrittenIt) {
+  Write(scenario.array.Slab(1, 2));  // An owner that has just restarted knows of no writer yet.
   Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
   scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
   Write({{2, 3}, {0, 8}, {0, 16}});
@@ -381,6 +392,27 @@ TEST_F(Notaries, TheyDoNotSpeakForAStepThatIsBeingWritten) {
   Write(box);
   EXPECT_FALSE(IsThere());
   EXPECT_EQ(scenario.Total("notes"), notes);
+}
+
+TEST_F(Notaries, AMemberThatLagsTakesABarrierForAStepThatIsBeingWritten) {
+  Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
+  scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
+  Box box = ChunkAwayFrom({committer});
+  box[0] = {2, 3};
+  Write(box);
+  TimeRead(box);
+  const std::string owner = scenario.Keepers(box[1].start / 2, box[2].start / 2).front()->host;
+  world.network().Cut(owner, SimLogStore::kHost);
+  const Future<Status> write = scenario.Write(writer, box);
+  scenario.AwaitRecord(&pb::Record::has_change);
+  scenario.Hold([&](const Message& m) { return m.from == committer->host && m.to == owner; });
+  const Future<Status> read = scenario.Read(*reader, box);
+  world.RunFor(10ms);
+  EXPECT_FALSE(read.ready());
+  scenario.Release();
+  EXPECT_EQ(scenario.Await(read).message() + scenario.Await(write).message(), "");
+  Write(scenario.array.Slab(2, 3));
+  EXPECT_EQ(Finish(), "");
 }
 
 TEST_F(Notaries, ARestartOfAllForgetsNoOverwrite) {

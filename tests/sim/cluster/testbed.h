@@ -22,6 +22,8 @@ class Testbed {
   bool IsListed(const Machine& machine);
   // One try, into the same place each time.
   Task<Status> BackUp();
+  // Until it is done or fails.
+  Task<Status> SetCopies(int copies);
   // Adds it to `draining`.
   void WillDrain(Machine& machine);
 
@@ -29,7 +31,7 @@ class Testbed {
   Task<> Flush();
   Task<> Rebalance();
   Task<> Drain(Machine& machine);
-  // Until every node that is not drained is up and untroubled, and every shard rests on two.
+  // Until every node that is not drained is up and untroubled, and every shard has its copies.
   Task<> AwaitWhole();
   Task<> OpenArrays();
 
@@ -45,6 +47,9 @@ class Testbed {
   // are gone, and drains the dead. All but what is then listed as lost must be readable, and that
   // is written again.
   Task<bool> MendLosses();
+  // A machine that has both rebooted and lost its disk cannot tell that its notary has ended. Until
+  // it is cancelled, this gives the operator's word for those, whenever `status` asks for it.
+  Task<> VouchForWipedNotaries();
 
   // Stops every node, erases the log and recovers it. The arrays must be as they all were at one
   // moment, no earlier than the last flush.
