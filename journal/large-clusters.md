@@ -46,6 +46,9 @@ A candidate's second append changed the timing of an old scenario, which then fa
 that had been put back, and compared it with the archive only two seconds later. By then the log had outgrown the archive's newest pulse.
 The race was there before. A node now compares them as soon as it takes over.
 
+Another scenario then had a write wait 3 s, although its dead members were expelled after one. Both nodes from which its client followed
+the map had failed together. A follower now leaves its first silent node after 1.5 s, and that write takes as long.
+
 ## Measurements
 
 These are rows `scale/*` on one machine of 32 cores that ran nothing else, with 0.4.0 and these changes in turn. Every run is given, and

@@ -342,8 +342,10 @@ Task<> Client::RunFollower(std::size_t place) {
       failed.clear();
     } else {
       followed_.at(place) = *source;
+      // Both followers' nodes may have failed together. If the next is late too, it is load.
+      const Duration limit = failed.empty() ? 3 * kFollowHold / 2 : 3 * kFollowHold;
       follows_well_ =
-          (co_await AskForMap(*source, map->version(), asked + 3 * kFollowHold, kFollowHold)).ok();
+          (co_await AskForMap(*source, map->version(), asked + limit, kFollowHold)).ok();
       if (!follows_well_) failed.insert(*source);
     }
     if (view_->map() == map) co_await SleepUntil(asked + kFollowSpacing);
