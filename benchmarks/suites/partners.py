@@ -41,7 +41,7 @@ def rebuild_time(args: argparse.Namespace, address: str, rng: random.Random) -> 
     values = write(address, "large", 128 * args.nodes, 2**14)
     began = time.monotonic()
     kill(address, 1, rng)
-    while (status := command.status(address))["shards_moving"] or not status["safe"]:
+    while (status := command.status(address))["shards_moving"] or status["shards_with_one_copy"]:
         time.sleep(0.02)
     took = time.monotonic() - began
     assert (upwell.connect(address)["large"][:] == values).all()
