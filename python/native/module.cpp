@@ -18,4 +18,5 @@ NB_MODULE(_native, module) {
   upwell::python::BindJoint(module);
   upwell::python::BindStream(module);
   upwell::python::BindCluster(module);
+  upwell::python::BindChanges(module);
 }
