@@ -40,6 +40,7 @@ struct Machine {
   std::int64_t runs = 0;  // The present run reports this as its pid.
   std::int64_t reboots = 0;
   Future<bool> stop;
+  bool lost_disk = false;
   bool drained = false;
   bool dead = false;  // It is not started again.
   Status last_exit;   // Of the last run that ended by itself.

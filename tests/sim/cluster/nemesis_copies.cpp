@@ -63,6 +63,7 @@ Task<> Nemesis::Fail(std::vector<Machine*> nodes) {
     if (kind < 3 || !node->running()) continue;
     cluster_.PowerOff(*node, FaultLength());
     node->disk.Restore({});
+    node->lost_disk = true;
   }
   Trace("{} are {}", hosts, std::array{"cut off", "killed", "paused", "wiped", "wiped"}.at(kind));
   if (kind == 0) co_await CutOff(hosts);

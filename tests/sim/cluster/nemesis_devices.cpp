@@ -168,6 +168,7 @@ Task<> Nemesis::ReplaceDisk(Machine& victim) {
   }
   Trace("the disk of {} is now {}", victim.host, std::array{"empty", "old", "truncated"}.at(kind));
   victim.disk.Restore(contents);
+  victim.lost_disk = true;
   damaged_ = &victim;
   co_await testbed_.AwaitWhole();
   damaged_ = nullptr;
