@@ -8,4 +8,6 @@
 
 **Fix.** The drain of a node that is up ends only once the panel no longer seats it.
 
+**What is left.** A node that is down can still be drained from under the panel. If a majority is then missing, `status` asks for `drain --dead`.
+
 **Test.** `tests/scenarios/drained_notary_test.cpp`.

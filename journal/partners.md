@@ -19,6 +19,16 @@ The pairs are counted from the placement. Only the last two rows were built, and
 Three is the most that makes it five times rarer: 5.3 times. Single failures are far more common than double ones, and each partner fewer makes those dearer.
 A pair that does take data takes five shards, and not one.
 
+`benchmarks/suites/partners.py` tried it on 64 real nodes, each of which owned 8 MiB that was not archived, behind links of 8 MiB/s. These are single runs, side by side on a busy machine.
+At 256 the pairs were only counted.
+
+| | 0.4.0 | Three partners |
+| --- | --- | --- |
+| Random pairs that made the newest step unreadable | 8 of 40 | 0 of 40 |
+| From one node's death until all copies are back | 2.1 s | 3.7 s |
+
+Three nodes send what sixteen did, so a rebuild that links limit may take up to five times as long. Partners therefore help against failures that come together. Against a second failure during a rebuild they gain little.
+
 ## A graph, and not groups
 
 Closed groups of four have the same numbers, but must be packed anew whenever a machine comes or goes, or racks are uneven. So `placement/partners.cpp` reads the present

@@ -37,6 +37,16 @@ The second run with three copies and the third with two each waited about 150 pr
 
 A step takes 1.5 times as long, which is just the ratio of the bytes. The stall shares overlap. Separate machines and chunks of the `real` size were not measured.
 
+## Two failures on real processes
+
+Twenty machines in five racks, each a network namespace, ran under 32 writers and 32 readers on one busy host. Each fault struck the committer's machine or rack, and one more machine with a member of etcd, so that etcd's leader was always hit.
+No call failed, and no write was lost. The table has the longest write and the longest read in seconds, from one run.
+
+| | Cut off | Paused | Killed | Wiped |
+| --- | --- | --- | --- | --- |
+| Two machines | 2.2, 0.7 | 2.8, 3.0 | 0.9, 0.6 | 0.8, 0.7 |
+| A rack and a machine | 3.9, 3.7 | 2.9, 3.0 | 1.0, 0.7 | 1.2, 1.0 |
+
 ## The default
 
 A tenth of a second for each step is cheap beside a step that cannot be read, so the manual advises three from about 32 machines on. That size is a judgement.

@@ -74,7 +74,6 @@ def main() -> None:
         rebuild_s = rebuild_time(args, address, rng)
         for pair in range(args.pairs):
             command.upwell("up", "--dir", directory)
-            command.upwell("status", "--wait=2min", "--cluster", address)
             unreadable += not outlasts_pair(args, address, f"step-{pair}", rng)
     print(json.dumps({"rebuild_s": rebuild_s, "pairs": args.pairs, "unreadable": unreadable}))
 

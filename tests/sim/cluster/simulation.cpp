@@ -92,7 +92,7 @@ void Play(Testbed& testbed, const Setup& setup) {
   if (setup.disaster != Disaster::kNone && !SurviveDisaster(testbed, setup)) return;
   Torment(testbed, setup);
   Scope vouching;
-  if (setup.severity == Severity::kReckless) vouching.Spawn(testbed.VouchForWipedNotaries());
+  if (setup.severity != Severity::kMild) vouching.Spawn(testbed.VouchForWipedNotaries());
   if (setup.severity == Severity::kReckless && !world.Run(testbed.MendLosses())) return;
   world.Run(testbed.Settle());
 }
