@@ -154,7 +154,7 @@ Task<> Testbed::VouchForWipedNotaries() {
     if (!status.ok() || std::ranges::none_of(status->nodes, asks)) continue;
     for (const NodeStatus& node : status->nodes) {
       const auto machine = std::ranges::find(cluster.machines, node.address, &Machine::address);
-      if (node.state != "up" || machine->reboots == 0 || !machine->lost_disk) continue;
+      if (node.counters.empty() || machine->reboots == 0 || !machine->lost_disk) continue;
       pb::AdminRequest request;
       request.set_dead(node.id);
       (void)co_await upwell::Administer(client, request);
