@@ -20,6 +20,8 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [Datasets from other tools: whole, and as labelled](datasets.md)
 - [Restarting etcd when a disk may be old](etcd-restarts.md)
 - [Replacing a dead member of etcd with no operator](etcd-succession.md)
+- [Three copies, where etcd has five members](three-copies.md)
+- [Each machine has three partners](partners.md)
 - [Nodes keep a bookmark of the log](log-bookmark.md)
 - [Passing a loss without giving it up](losses.md)
 - [A Slurm job that loses a machine](slurm.md)

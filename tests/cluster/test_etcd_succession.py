@@ -25,6 +25,8 @@ def await_marks(site, machines):
     marks = [site.root / f"etcd-{machine}/member/original" for machine in machines]
     marks += [node / "witnesses" for node in site.root.glob("node-?")]
     wait_until(lambda: all(mark.exists() and mark.read_bytes() for mark in marks))
+    # The second pulse is stored once the first is in the log.
+    wait_until(lambda: len(list(site.root.glob("archive/cluster/*-*-*"))) > 1)
 
 
 def boot(site, *machines):
@@ -58,7 +60,7 @@ def await_whole(site):
             and report["safe"]
             and not report["shards_moving"]
             and any(node["committer"] for node in up)
-            and sum(node["notary_now"] for node in up) == 3
+            and sum(node["notary_now"] for node in up) == len(site.members)
             and not any(node["problems"] for node in up)
         )
 
@@ -112,6 +114,32 @@ def test_an_old_disk_and_a_member_that_lags_wait_for_the_third(site, old):
     count_on(site, 2)
 
 
+def test_a_snapshot_of_a_whole_machine_waits_for_the_archive_which_gives_it_away(site):
+    root = site.root
+    await_marks(site, MACHINES)
+    site.stop("etcd", 2)
+    site.stop("node", 2)
+    count_on(site, 1)
+    bookmark = root / "node-1/log-bookmark"
+    old_bookmark = bookmark.read_bytes()
+    copy_running(site.running["etcd", 1].pid, root / "etcd-1", root / "old-etcd")
+    count_on(site, 2)
+    count_on(site, 3)  # Its flush leaves a pulse after the write before.
+    stop_all(site)
+    bookmark.write_bytes(old_bookmark)  # Both directories keep the files that mark them.
+    for folder in ("member/wal", "member/snap"):
+        put_back(root / "old-etcd" / folder, root / "etcd-1" / folder)
+    (root / "archive/cluster").rename(root / "away")
+    boot(site, 1, 2)
+    for name in ("etcd-1", "etcd-2"):
+        await_log(site, name, "no node has found the log's last pulse")
+    (root / "away").rename(root / "archive/cluster")
+    for name in ("etcd-1", "etcd-2"):
+        await_log(site, name, "the archive has seen version")
+    boot(site, 3)
+    count_on(site, 4)
+
+
 def test_every_first_machine_dies_in_turn_and_the_rest_outlast_a_power_cut(tmp_path):
     site = Deployment(tmp_path)
     site.etcd_flags = [SOON]
@@ -147,21 +175,23 @@ def test_every_first_machine_dies_in_turn_and_the_rest_outlast_a_power_cut(tmp_p
         site.scrap()
 
 
-def test_three_of_five_members_start_and_the_other_two_are_replaced(tmp_path):
-    site = Deployment(tmp_path, members=range(1, 6))
+def test_three_of_five_machines_start_and_the_other_two_are_replaced(tmp_path):
+    site = Deployment(tmp_path, members=range(1, 6), founders=range(1, 6))
     site.etcd_flags = [SOON]
     try:
         site.found()
         site.connect("writer").create_array("a", shape=(1,), dtype="int32")[:] = 1
         await_marks(site, site.members)
+        lists = list(tmp_path.glob("node-?/witnesses"))  # Each ends with its count of bookmarks.
+        wait_until(lambda: all(one.read_bytes().rstrip(b"\0")[-1] == 3 for one in lists))
         stop_all(site)
-        for machine in (3, 4, 5, 6, 7):
-            site.start("etcd", machine)
-        for machine in MACHINES:
-            site.start("node", machine)
+        boot(site, 3, 4, 5)
+        count_on(site, 1)
+        boot(site, 6, 7)
         await_whole(site)
         for machine in (3, 4):
             site.stop("etcd", machine)
-        count_on(site, 1)
+            site.stop("node", machine)
+        count_on(site, 2)
     finally:
         site.scrap()
