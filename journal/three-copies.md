@@ -56,7 +56,7 @@ five to a large cluster. `up` stays at two, since one machine fails as a whole.
 ## What still assumed two
 
 - **A client followed the map at two nodes.** If both hung, it learnt of their expulsion only when its calls timed out after 3 s. Reading the code, I had guessed that other refreshes
-  would cover this. A scenario and three mild seeds showed writes of 3.15 to 3.29 s. There is now a follower for each copy.
+  would cover this. A scenario and three mild seeds showed writes of 3.15 to 3.29 s. There is now a follower for each copy. They also keep to different racks, since a rack and a machine later took all three.
 - **A log that is put back may say three copies after the cluster went to two.** Nodes would then start without the only two machines that know better. So bookmarks
   stay on three machines until the change itself is on three.
 

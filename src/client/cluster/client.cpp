@@ -315,28 +315,37 @@ Task<> Client::RunRefresh(Future<Status> outcome) {
   if (doubts) co_await CheckLogIfNodeWasBehind();
 }
 
-// There is one for each copy, on different machines, so that no failure that the cluster outlasts
-// delays the news.
+// There is one for each copy, in different machines and racks, so that no failure that the cluster
+// outlasts delays the news.
 Task<> Client::RunFollower(std::size_t place) {
   std::set<std::string> failed;
   while (Now() < follow_until_) {
     const auto map = view_->map();
-    const auto machine_of = [&](const std::string& address) {
+    const auto node_at = [&](const std::string& address) -> const ClusterMap::Node& {
       const auto node = std::ranges::find(map->nodes(), address, &ClusterMap::Node::address);
-      return node != map->nodes().end() ? node->machine() : address;
+      return node != map->nodes().end() ? *node : ClusterMap::Node::default_instance();
     };
     followed_.at(place) = "";
+    const auto shares = [&](const std::string& address, auto name) {
+      const std::string& own = (node_at(address).*name)();
+      return !own.empty() && std::ranges::any_of(followed_, [&](const auto& other) {
+        return other && (node_at(*other).*name)() == own;
+      });
+    };
     const std::vector<std::string> sources = MapSources(0);
     const bool one_machine = std::ranges::all_of(map->nodes(), [&](const auto& node) {
       return node.machine() == map->nodes()[0].machine();
     });
-    const auto source = std::ranges::find_if(sources, [&](const std::string& address) {
-      const auto is_beside = [&](const std::optional<std::string>& other) {
-        return other && !other->empty() &&
-               (one_machine ? address == *other : machine_of(address) == machine_of(*other));
-      };
-      return !failed.contains(address) && std::ranges::none_of(followed_, is_beside);
+    const auto will_do = [&](const std::string& address) {
+      return !failed.contains(address) && std::ranges::count(followed_, address) == 0 &&
+             (one_machine || !shares(address, &ClusterMap::Node::machine));
+    };
+    const bool one_rack = std::ranges::all_of(
+        map->nodes(), [&](const auto& node) { return node.rack() == map->nodes()[0].rack(); });
+    auto source = std::ranges::find_if(sources, [&](const std::string& address) {
+      return will_do(address) && (one_rack || !shares(address, &ClusterMap::Node::rack));
     });
+    if (source == sources.end()) source = std::ranges::find_if(sources, will_do);
     const MonotonicTime asked = Now();
     if (source == sources.end()) {
       failed.clear();
