@@ -107,6 +107,21 @@ Status CheckAbsentAreNotNeeded(const std::vector<MemberStatus>& roll,
   return status;
 }
 
+std::vector<MemberStatus> WithStandIn(std::vector<MemberStatus> roll, const StandIn& stand_in) {
+  const auto can_vote = [](const MemberStatus& member) {
+    return member.state == State::kRunning || member.log_end != RaftPosition();
+  };
+  MemberStatus& successor = roll[stand_in.place];
+  if (successor.state == State::kWaiting && !can_vote(successor) &&
+      std::cmp_less(std::ranges::count_if(roll, can_vote), MajorityOf(roll.size()))) {
+    successor = {.state = State::kRunning,
+                 .reach = stand_in.reach,
+                 .is_original = true,
+                 .pulses = stand_in.pulses};
+  }
+  return roll;
+}
+
 std::vector<int> MembersIn(const std::vector<MemberStatus>& roll, State state) {
   std::vector<int> members;
   for (int member = 0; member < std::ssize(roll); ++member) {
@@ -125,6 +140,7 @@ NextStep DecideStart(const std::vector<MemberStatus>& roll, int own, bool truste
   if (MembersIn(roll, State::kRunning).size() > roll.size() / 2) return NextStep::kRejoin;
   if (!trusted && !MembersIn(roll, State::kAbsent).empty()) return NextStep::kWait;
   const std::vector<int> waiting = MembersIn(roll, State::kWaiting);
+  if (waiting.empty()) return NextStep::kWait;  // Another stands in for this one.
   const int longest =
       *std::ranges::max_element(waiting, {}, [&](int member) { return roll[member].log_end; });
   if (roll[longest].log_end == RaftPosition{})

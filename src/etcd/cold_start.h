@@ -20,6 +20,17 @@ struct MemberStatus {
   PulseRange pulses = {};  // Told together with `reach`.
 };
 
+// A member that has lost its place, and runs on its original data until its successor votes.
+struct StandIn {
+  int place = 0;
+  std::uint64_t reach = 0;
+  PulseRange pulses = {};
+};
+
+// Counts it for its successor, if that waits without a log and the rest are no majority. Otherwise
+// they must not count on it, since etcd may have removed it.
+std::vector<MemberStatus> WithStandIn(std::vector<MemberStatus> roll, const StandIn& stand_in);
+
 enum class NextStep : std::uint8_t { kWait, kStart, kRejoin, kStandBack, kGiveUp, kNewRoster };
 
 // A member that finds a quorum running rejoins it. Otherwise, once all have been heard, the

@@ -29,13 +29,13 @@ constexpr const char* kNoProxy = "NO_PROXY=*";
 
 std::string Url(const std::string& address) { return "https://" + address; }
 
+}  // namespace
+
 // etcd binds to no names but localhost. It takes 0.0.0.0 for every address, IPv6 ones too.
 std::string ListenAddress(const std::string& address) {
   const Address parsed = *ParseAddress(address);
   return parsed.IsLoopback() ? address : fmt::format("0.0.0.0:{}", parsed.port);
 }
-
-}  // namespace
 
 Result<HeldAddress> HoldLoopbackAddress() {
   sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -183,7 +183,7 @@ Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) c
     const bool has_place = is_own || one.name == NameOf(member) || one.name.empty();
     if (from_roster_) {  // Another place may be changing hands.
       if (is_own) return one;
-      if (has_place && found.name.empty()) found = one;
+      if (has_place && one.learner && found.name.empty()) found = one;
       continue;
     }
     if (!has_place || !found.id.empty()) {
@@ -195,6 +195,18 @@ Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) c
     found = one;
   }
   return found;
+}
+
+Result<std::vector<std::string>> EtcdEnsemble::FormerVoters(int member, int asked) const {
+  UPWELL_LET(listed, ListMembers(asked));
+  std::vector<std::string> ids;
+  for (const Identity& one : listed) {
+    const auto is_there = [&](const Member& known) { return Url(known.peer) == one.peer_url; };
+    if (from_roster_ && !one.learner && std::ranges::none_of(members_, is_there) &&
+        (one.name == NameOf(member) || one.name.empty()))
+      ids.push_back(one.id);
+  }
+  return ids;
 }
 
 Result<EtcdEnsemble::Seating> EtcdEnsemble::SeatingAt(int asked) const {

@@ -17,6 +17,9 @@ inline constexpr const char* kProbeKey = "upwell-probe";
 
 constexpr std::size_t MajorityOf(std::size_t members) { return members / 2 + 1; }
 
+// Where a member listens in order to be reached at `address`.
+std::string ListenAddress(const std::string& address);
+
 // For a member that runs only briefly, and that no node is to find. The socket lets it listen
 // there, but keeps the kernel from giving the port to anybody else.
 struct HeldAddress {
@@ -79,6 +82,9 @@ class EtcdEnsemble {
   // `Rejoin` would remove that member. These two fail if etcd's members differ in any other way.
   Result<std::string> PredecessorOf(int member, int asked, const Watch& watch);
   Result<Identity> IdentityOf(int member, int asked) const;
+
+  // Under a roster, those two pass over the predecessors that still vote. This gives their ids.
+  Result<std::vector<std::string>> FormerVoters(int member, int asked) const;
 
   Result<Seating> SeatingAt(int asked) const;
 

@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kData = "member";  // etcd's own name for it.
 constexpr std::string_view kReplacingMark = "being-replaced";
+constexpr std::string_view kMayVoteMark = "member/may-vote";
 constexpr std::string_view kAheadMark = "member/ahead";  // So it goes wherever the log goes.
 constexpr std::string_view kOriginalMark = "original";   // It holds its own stamp.
 
@@ -66,6 +67,14 @@ Status EndReplacement(const fs::path& data_dir) {
 }
 
 bool IsBeingReplaced(const fs::path& data_dir) { return fs::exists(data_dir / kReplacingMark); }
+
+Status MarkMayVote(const fs::path& data_dir) { return ReplaceFile(data_dir / kMayVoteMark, ""); }
+
+void ForgetMayVote(const fs::path& data_dir) { fs::remove(data_dir / kMayVoteMark); }
+
+bool MayVote(const fs::path& data_dir) {
+  return IsBeingReplaced(data_dir) && fs::exists(data_dir / kMayVoteMark);
+}
 
 // Written in place, since a rename would change the stamp.
 Status MarkOriginal(const fs::path& data_dir) {

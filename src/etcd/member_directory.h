@@ -17,6 +17,11 @@ Status BeginReplacement(const std::filesystem::path& data_dir);
 Status EndReplacement(const std::filesystem::path& data_dir);
 bool IsBeingReplaced(const std::filesystem::path& data_dir);
 
+// Marks a newcomer that may have a vote already. The others may then have no quorum without it.
+Status MarkMayVote(const std::filesystem::path& data_dir);
+void ForgetMayVote(const std::filesystem::path& data_dir);
+bool MayVote(const std::filesystem::path& data_dir);
+
 // Marks the member's data in a way that no copy of its files has.
 Status MarkOriginal(const std::filesystem::path& data_dir);
 bool IsOriginal(const std::filesystem::path& data_dir);

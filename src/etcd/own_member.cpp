@@ -10,6 +10,7 @@
 #include "etcd/programs.h"
 #include "etcd/rejoin.h"
 #include "etcd/roll_call.h"
+#include "etcd/stand_in.h"
 #include "etcd/standby.h"
 #include "host/posix.h"
 #include "os/files.h"
@@ -51,6 +52,7 @@ class OwnMember {
   Status TryDisk() const;
   void AwaitStopOfOthers() const;
   Status CheckRosterIsNoted(const std::vector<int>& others) const;
+  Status CheckMayJoin(const std::vector<int>& others, const EtcdEnsemble::Watch& watch);
   Status CatchUp(const std::vector<int>& others);
 
   OwnPlace& place_;
@@ -106,10 +108,13 @@ Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
                             log.reach,       IsOriginal(dir_), log.pulses};
   std::string told;
   return runtime_.Run(AwaitTurn(place_, index_, own, [&](const Hearing& hearing) {
-    const std::vector<MemberStatus>& roll = hearing.roll;
+    const std::vector<MemberStatus> roll =
+        hearing.stand_in ? WithStandIn(hearing.roll, *hearing.stand_in) : hearing.roll;
     if (IsSuperseded(log, roll)) return NextStep::kStandBack;
-    running = MembersIn(roll, State::kRunning);
+    running = MembersIn(hearing.roll, State::kRunning);
     const bool is_due = hearing.lasted >= kTimeForLatecomers;
+    // A recovery founds its etcd on the first machines. Later members need time to find that.
+    if (roster_.generation > 0 && !is_due && running.empty()) return NextStep::kWait;
     const Status proof = CheckAbsentAreNotNeeded(roll, hearing.testimonies);
     const bool trusted =
         fs::exists(dir_ / kTrusted) || (proof.ok() && (is_due || !running.empty()));
@@ -165,19 +170,15 @@ Status OwnMember::CheckRosterIsNoted(const std::vector<int>& others) const {
   const std::optional<EtcdView> view = runtime_.Run(place_.Look(/*everywhere=*/false));
   if (place_.roster() != roster_) return {Code::kOutdated, "the members have changed"};
   const auto has_noted = [&](int other) { return view && view->HasReport(other); };
+  // They are fewer only beside a member that stands in, which has noted it.
+  const std::size_t needed = std::min(MajorityOf(ensemble_.size()), others.size());
   if (view && (roster_.generation == 0 || !IsBeingReplaced(dir_) ||
-               std::cmp_greater_equal(std::ranges::count_if(others, has_noted),
-                                      MajorityOf(ensemble_.size()))))
+               std::cmp_greater_equal(std::ranges::count_if(others, has_noted), needed)))
     return {};
   return {Code::kUnavailable, "the other members have not noted who the members are"};
 }
 
-// Fails with kOutdated if one of the others stops while it is needed.
-Status OwnMember::CatchUp(const std::vector<int>& others) {
-  const auto watch = [&]() -> Status {
-    const bool all_run = std::ranges::all_of(others, [&](int other) { return Runs(other); });
-    return all_run ? Status() : Status(Code::kOutdated, "stopped");
-  };
+Status OwnMember::CheckMayJoin(const std::vector<int>& others, const EtcdEnsemble::Watch& watch) {
   UPWELL_TRY(ensemble_.Retry(watch, [&] { return CheckRosterIsNoted(others); }));
   UPWELL_LET(predecessor, ensemble_.PredecessorOf(index_, others.front(), watch));
   if (roster_.generation == 0 && !predecessor.empty() &&
@@ -187,6 +188,16 @@ Status OwnMember::CatchUp(const std::vector<int>& others) {
                  "replace it, stop it first",
                  predecessor);
   }
+  return {};
+}
+
+// Fails with kOutdated if one of the others stops while it is needed.
+Status OwnMember::CatchUp(const std::vector<int>& others) {
+  const auto watch = [&]() -> Status {
+    const bool all_run = std::ranges::all_of(others, [&](int other) { return Runs(other); });
+    return all_run ? Status() : Status(Code::kOutdated, "stopped");
+  };
+  if (!MayVote(dir_)) UPWELL_TRY(CheckMayJoin(others, watch));
   return Rejoin(ensemble_, index_, others, dir_, dir_, place_.options().settings.etcd_prefix,
                 watch);
 }
@@ -212,8 +223,9 @@ Status TrustDisk(const fs::path& data_dir) {
 
 Result<std::vector<std::string>> AwaitMemberCommand(const MemberOptions& options) {
   UPWELL_TRY(FindEtcd());
+  const fs::path dir = options.settings.etcd_dir;
   // Those of a run that was killed may still have the peer port.
-  UPWELL_TRY(Kill({{options.settings.etcd_dir, kTrial}, {options.settings.etcd_dir, kCatchingUp}}));
+  UPWELL_TRY(Kill({{dir, kTrial}, {dir, kCatchingUp}, {dir, kStandingIn}}));
   UPWELL_TRY(PrepareCertificates(options));
   UPWELL_LET(runtime, HostRuntime::Create());
   UPWELL_LET(place, OwnPlace::Open(*runtime, options));

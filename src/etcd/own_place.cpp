@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 
 // Files in a member's directory.
 constexpr std::string_view kRosterNote = "roster";
+constexpr std::string_view kLeftNote = "roster-left";
 constexpr std::string_view kHostNote = "host";
 constexpr std::string_view kFoundedNote = "founded";
 constexpr std::string_view kAuthorities = "authorities.pem";
@@ -77,6 +78,7 @@ Status CertifyMembers(const Settings& settings) {
 
 Status ForgetRosters(const fs::path& data_dir) {
   fs::remove(data_dir / kRosterNote);
+  fs::remove(data_dir / kLeftNote);
   return ReplaceFile(data_dir / kFoundedNote, std::to_string(GenerationAfter(0)));
 }
 
@@ -106,15 +108,21 @@ OwnPlace::OwnPlace(HostRuntime& runtime, const MemberOptions& options, TlsFiles 
       tls_(tls),
       finder_(runtime, options.settings.etcd, options.settings.etcd_prefix, tls),
       saved_(ReadNote(dir_ / kRosterNote)) {
-  if (const auto noted = ParseRoster(saved_, roster().members.size())) finder_.Believe(*noted);
+  finder_.Believe(RosterIn(saved_));
+  if (const auto note = ReadWholeFile(dir_ / kLeftNote); note.ok()) left_ = RosterIn(*note);
   if (!absl::SimpleAtoi(ReadNote(dir_ / kFoundedNote), &refuted_through_)) refuted_through_ = 0;
 }
 
-EtcdEnsemble OwnPlace::Ensemble() const {
+EtcdRoster OwnPlace::RosterIn(std::string_view note) const {
+  const std::vector<std::string>& founders = finder_.founders();
+  return ParseRoster(note, founders.size()).value_or(EtcdRoster{0, founders});
+}
+
+EtcdEnsemble OwnPlace::EnsembleOf(const EtcdRoster& roster) const {
   std::vector<EtcdEnsemble::Member> members;
-  for (const std::string& client : roster().members)
+  for (const std::string& client : roster.members)
     members.push_back({client, PeerAddressOf(client)});
-  return {std::move(members), files_, /*from_roster=*/roster().generation > 0};
+  return {std::move(members), files_, /*from_roster=*/roster.generation > 0};
 }
 
 void OwnPlace::Hear(std::string_view text) {
@@ -156,6 +164,11 @@ bool OwnPlace::Save() {
   const std::string text = FormatRoster(roster());
   if (text == saved_) return true;
   Status status = ReplaceFile(dir_ / kHostNote, options_.own.host);
+  if (const EtcdRoster before = RosterIn(saved_);
+      status.ok() && !index() && PlaceOf(options_.own, before)) {
+    left_ = before;
+    status = ReplaceFile(dir_ / kLeftNote, saved_);
+  }
   if (status.ok()) status = ReplaceFile(dir_ / kRosterNote, text);
   if (!status.ok()) {
     spdlog::warn("{}", status.message());

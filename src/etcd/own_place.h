@@ -46,7 +46,14 @@ class OwnPlace {
 
   const EtcdRoster& roster() const { return finder_.roster(); }
   std::optional<int> index() const { return PlaceOf(options_.own, roster()); }
-  EtcdEnsemble Ensemble() const;
+  EtcdEnsemble Ensemble() const { return EnsembleOf(roster()); }
+  EtcdEnsemble EnsembleOf(const EtcdRoster& roster) const;
+
+  // The last roster in which it had the place that it then lost, and `PlaceJustLost`.
+  const std::optional<EtcdRoster>& left() const { return left_; }
+  std::optional<int> lost_index() const {
+    return left_ ? PlaceJustLost(options_.own, *left_, roster()) : std::nullopt;
+  }
 
   // These two believe a later roster, until a look refutes it.
   void Hear(std::string_view text);
@@ -60,6 +67,7 @@ class OwnPlace {
  private:
   OwnPlace(HostRuntime& runtime, const MemberOptions& options, TlsFiles files,
            const std::shared_ptr<const TlsContext>& tls);
+  EtcdRoster RosterIn(std::string_view note) const;
   bool Save();
 
   HostRuntime& runtime_;
@@ -70,6 +78,7 @@ class OwnPlace {
   RosterFinder finder_;
   std::unique_ptr<Archive> archive_;
   std::string saved_;
+  std::optional<EtcdRoster> left_;
   std::uint64_t refuted_through_ = 0;  // A generation.
 };
 

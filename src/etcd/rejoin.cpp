@@ -46,6 +46,10 @@ class Rejoining {
 
   Status Run() {
     UPWELL_TRY(Kill({process_}));
+    if (MayVote(dir_)) {
+      const Status resumed = CatchUp(kFirstStillTime * (1 << kTriesWithOwnData));
+      if (resumed.code() != Code::kDataLoss) return resumed;
+    }
     UPWELL_TRY(AwaitOthers());
     UPWELL_LET(log, ReadEtcdLog(dir_));
     UPWELL_TRY(ProtectWrites(log));
@@ -210,11 +214,11 @@ class Rejoining {
   // Fails with kDataLoss if the member cannot run on its data, or comes to other keys than the
   // rest.
   Status CatchUp(Duration still_time) {
-    UPWELL_TRY(AvoidDamagedLeader());
+    if (!MayVote(dir_)) UPWELL_TRY(AvoidDamagedLeader());
     UPWELL_LET(held, HoldLoopbackAddress());
     EtcdEnsemble hidden = ensemble_.WithClientAddress(member_, held.address);
     UPWELL_LET(command, hidden.Command(member_, dir_, /*founding=*/false));
-    if (IsBeingReplaced(dir_)) {
+    if (IsBeingReplaced(dir_) && !MayVote(dir_)) {
       UPWELL_LET(flag, ensemble_.PresentMembersFlag(others_.front(), watch_others_));
       command.push_back(flag);
     }
@@ -222,6 +226,26 @@ class Rejoining {
     const Status status = Supervise(hidden, still_time);
     UPWELL_TRY(Kill({process_}));
     return status;
+  }
+
+  // The predecessor goes last, so that its return helps at any step if another member fails.
+  Status TakeVote(const EtcdEnsemble::Watch& watch) {
+    UPWELL_TRY(ensemble_.Retry(watch, [&] {
+      return HasEtcdLog(dir_) ? Status() : Status(Code::kUnavailable, "it has begun no log");
+    }));
+    UPWELL_TRY(MarkMayVote(dir_));
+    UPWELL_TRY(ChangeMembers(watch, [](const Identity& now) {
+      return now.learner ? Words{"member", "promote", now.id} : Words{};
+    }));
+    UPWELL_TRY(ensemble_.Retry(watch, [&]() -> Status {
+      UPWELL_LET(ids, ensemble_.FormerVoters(member_, others_.front()));
+      for (const std::string& id : ids)
+        UPWELL_TRY(ensemble_.Control(others_, {"member", "remove", id}));
+      return {};
+    }));
+    UPWELL_TRY(EndReplacement(dir_));
+    ForgetMayVote(dir_);
+    return {};
   }
 
   Status Supervise(EtcdEnsemble& hidden, Duration still_time) {
@@ -233,10 +257,7 @@ class Rejoining {
         UPWELL_TRY(watch_others_());
         return watch_own();
       };
-      UPWELL_TRY(ChangeMembers(watch_all, [](const Identity& now) {
-        return now.learner ? Words{"member", "promote", now.id} : Words{};
-      }));
-      UPWELL_TRY(EndReplacement(dir_));
+      UPWELL_TRY(TakeVote(watch_all));
     }
     // From here on it has a vote, and makes up for another member that fails.
     const auto began = fs::file_time_type::clock::now();

@@ -15,6 +15,8 @@ using State = MemberStatus::State;
 
 // etcd itself answers it with 404.
 constexpr const char* kPath = "/upwell-log-end";
+constexpr int kApplicantStatus = 202;  // Of HTTP. No member gives it.
+constexpr Duration kStandInLasts = 10s;
 constexpr Duration kListenTimeout = 5s;  // Asked once, so it allows for lost packets.
 constexpr Duration kCallInterval = 200ms;
 constexpr Duration kSearchInterval = 2s;
@@ -29,10 +31,11 @@ Result<std::unique_ptr<StreamListener>> Listen(Poller& poller, const std::string
   return StreamListener::Open(poller, address, tls);
 }
 
-// This machine may have been away while all the members that it knows were replaced.
+// This machine may have been away while all the members that it knows were replaced, or a new
+// etcd was founded.
 Task<> SearchForRoster(OwnPlace& place) {
-  for (;;) {
-    co_await Sleep(kSearchInterval);
+  if (place.roster().generation == 0) co_await Sleep(kSearchInterval);
+  for (;; co_await Sleep(kSearchInterval)) {
     if (!co_await place.Look(/*everywhere=*/true)) co_await place.HearArchive();
   }
 }
@@ -41,13 +44,13 @@ PulseRange PulsesIn(const pb::MemberWord& word) {
   return {word.logged_pulse(), word.end_version()};
 }
 
-}  // namespace
-
 void SetReach(pb::MemberWord& word, std::uint64_t reach, PulseRange pulses) {
   word.set_reach(reach);
   word.set_logged_pulse(pulses.logged);
   word.set_end_version(pulses.end);
 }
+
+}  // namespace
 
 Task<MemberStatus> CallMember(OwnPlace& place, EtcdRoster roster, int member) {
   static const std::regex kWaiting(
@@ -80,10 +83,57 @@ Task<std::vector<MemberStatus>> CallRoll(OwnPlace& place, MemberStatus own) {
   co_return roll;
 }
 
+// With no leader, etcd itself would show only what it has applied, or would not answer at all.
+Task<> TellReach(const OwnPlace& place, int own, const std::vector<MemberStatus>& roll) {
+  using enum MemberStatus::State;
+  const std::vector<int> waiting = MembersIn(roll, kWaiting);
+  if (waiting.empty() || MembersIn(roll, kAbsent).empty() ||
+      MembersIn(roll, kRunning).size() >= MajorityOf(roll.size()))
+    co_return;
+  const Result<MemberLog> log = ReadEtcdLog(place.dir());
+  if (!log.ok()) co_return;
+  const EtcdRoster& roster = place.roster();
+  pb::MemberWord word;
+  word.set_roster(FormatRoster(roster));
+  word.set_address(roster.members[own]);
+  word.set_stands_in(place.index() != own);
+  SetReach(word, log->reach, log->pulses);
+  for (const int member : waiting)
+    co_await TellMember(place.runtime(), *place.tls(), PeerAddressOf(roster.members[member]), word);
+}
+
 Task<bool> Listens(HostRuntime& runtime, std::string address) {
   const auto stream =
       co_await Within(Now() + kListenTimeout, ConnectTcp(runtime, runtime.poller(), address));
   co_return stream && stream->ok();
+}
+
+Task<Status> AnswerCallsBack(OwnPlace& place, std::string address) {
+  Poller& poller = place.runtime().poller();
+  UPWELL_CO_LET(clients, Listen(poller, ListenAddress(address), place.tls()));
+  UPWELL_CO_LET(peers, Listen(poller, ListenAddress(PeerAddressOf(address)), place.tls()));
+  const auto answer = [](HttpRequest /*request*/) -> Task<HttpResponse> {
+    co_return HttpResponse{kApplicantStatus, "standing by\n"};
+  };
+  Scope serving;
+  serving.Spawn(ServeHttp(*clients, answer));
+  co_await ServeHttp(*peers, answer);
+  co_return Status();
+}
+
+Task<std::vector<std::string>> CallBack(OwnPlace& place, std::vector<std::string> applicants) {
+  std::vector<Task<PeerPortAnswer>> calls;
+  for (const std::string& applicant : applicants) {
+    for (const std::string& address : {applicant, PeerAddressOf(applicant)})
+      calls.push_back(CallPeerPort(place.runtime(), *place.tls(), address, kPath));
+  }
+  const std::vector<PeerPortAnswer> answers = co_await WhenAll(std::move(calls));
+  std::vector<std::string> reached;
+  for (std::size_t i = 0; i < applicants.size(); ++i) {
+    if (answers[2 * i].status == kApplicantStatus && answers[2 * i + 1].status == kApplicantStatus)
+      reached.push_back(applicants[i]);
+  }
+  co_return reached;
 }
 
 Task<Result<NextStep>> AwaitTurn(OwnPlace& place, int own, MemberStatus status,
@@ -97,6 +147,8 @@ Task<Result<NextStep>> AwaitTurn(OwnPlace& place, int own, MemberStatus status,
   own_word.set_is_original(status.is_original);
   std::map<std::uint32_t, pb::Testimony> testimonies;  // By node.
   std::map<std::string, pb::MemberWord> reaches;       // Of members that run, by address.
+  std::optional<StandIn> stand_in;
+  MonotonicTime stand_in_until;
   Scope tasks;
   tasks.Spawn(SearchForRoster(place));
   tasks.Spawn(ServeHttp(*listener, [&](HttpRequest request) -> Task<HttpResponse> {
@@ -111,7 +163,16 @@ Task<Result<NextStep>> AwaitTurn(OwnPlace& place, int own, MemberStatus status,
     place.Hear(word->roster());
     if (pb::Testimony said; said.ParseFromString(word->testimony()) && said.node() != 0)
       testimonies[said.node()] = said;
-    if (word->roster() == own_word.roster()) reaches[word->address()] = *word;
+    const auto from = std::ranges::find(roster.members, word->address());
+    if (word->roster() == own_word.roster() && from != roster.members.end()) {
+      if (word->stands_in()) {
+        stand_in = {static_cast<int>(from - roster.members.begin()), word->reach(),
+                    PulsesIn(*word)};
+        stand_in_until = Now() + kStandInLasts;
+      } else {
+        reaches[*from] = *word;
+      }
+    }
     co_return HttpResponse{200, FormatWord(own_word)};
   }));
   std::vector<int> absent;
@@ -125,6 +186,7 @@ Task<Result<NextStep>> AwaitTurn(OwnPlace& place, int own, MemberStatus status,
       reaches.clear();
     }
     hearing.lasted = Now() - since;
+    if (Now() < stand_in_until) hearing.stand_in = stand_in;
     for (const auto& [node, testimony] : testimonies) hearing.testimonies.push_back(testimony);
     for (const int member : MembersIn(hearing.roll, State::kRunning)) {
       // One of an earlier release says nothing. Nor does one of a new etcd that lacks this member.

@@ -16,14 +16,21 @@ Task<std::vector<MemberStatus>> CallRoll(OwnPlace& place, MemberStatus own = {})
 // Whether it takes a connection. A former member's certificate may no longer name its host.
 Task<bool> Listens(HostRuntime& runtime, std::string address);
 
-// Says how far a member's log goes.
-void SetReach(pb::MemberWord& word, std::uint64_t reach, PulseRange pulses);
+// A machine that wants a place answers on both ports of its `address`, until this is cancelled.
+Task<Status> AnswerCallsBack(OwnPlace& place, std::string address);
+// Gives those that have answered.
+Task<std::vector<std::string>> CallBack(OwnPlace& place, std::vector<std::string> applicants);
+
+// For a member that runs in the place `own`, or has just lost it. Tells those that wait how far its
+// log goes, if they need to know.
+Task<> TellReach(const OwnPlace& place, int own, const std::vector<MemberStatus>& roll);
 
 struct Hearing {
   std::vector<MemberStatus> roll;
   // How long just those members have been absent, and what the nodes have said in that time.
   Duration lasted{};
   std::vector<pb::Testimony> testimonies = {};
+  std::optional<StandIn> stand_in = {};
 };
 
 // Answers the others' calls, and calls them until `decide` gives something else than kWait, or the

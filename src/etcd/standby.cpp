@@ -6,11 +6,13 @@
 #include "etcd/member_directory.h"
 #include "etcd/programs.h"
 #include "etcd/roll_call.h"
+#include "etcd/stand_in.h"
 
 namespace upwell {
 namespace {
 
 constexpr Duration kStandbyPeriod = 2s;
+constexpr Duration kTimeToCallBack = 10s;
 
 // Asks each, since this machine could not join one that does not trust it, or runs a later etcd.
 Result<EtcdEnsemble::Seating> AskForSeating(const EtcdEnsemble& ensemble,
@@ -41,20 +43,59 @@ etcd::Txn Claim(const EtcdRoster& roster, int index, const std::string& address)
   put.set_key(kRosterKey);
   put.set_value(FormatRoster(next));
   txn.add_then()->mutable_erase()->set_key(kSpareKey);
+  etcd::Range& applicants = *txn.add_then()->mutable_erase();
+  applicants.set_key(kApplicantPrefix);
+  applicants.set_end(kApplicantsEnd);
   return txn;
 }
 
-Task<Status> TryToTake(OwnPlace& place, const EtcdView& view, const std::vector<int>& wanted) {
+// Raft would run over this machine's own connections, but no node could use a member that cannot be
+// called. Gives nothing if the place is no longer to be had.
+Task<Result<std::optional<EtcdView>>> AwaitCallBack(OwnPlace& place, int index, std::string address,
+                                                    std::vector<int> running) {
+  const EtcdRoster roster = place.roster();
+  Status listening;
+  Scope answering;
+  answering.Spawn(Into(AnswerCallsBack(place, address), listening));
+  for (const MonotonicTime end = Now() + kTimeToCallBack; Now() < end;
+       co_await Sleep(kStandbyPeriod / 4)) {
+    UPWELL_CO_TRY(listening);
+    std::optional<EtcdView> view = co_await place.Look(/*everywhere=*/false);
+    if (!view) continue;
+    if (view->roster != roster ||
+        std::ranges::count(WantedPlaces(place.options().own, *view), index) == 0)
+      co_return std::optional<EtcdView>();
+    if (IsReached(address, *view, running)) co_return view;
+    if (std::ranges::count(view->applicants, address) == 0)
+      co_await place.Put(kApplicantPrefix + address, address);
+  }
+  co_return Error(Code::kUnavailable,
+                  "the members cannot reach {} and the port after it. Open those, or give --host",
+                  address);
+}
+
+Task<Status> TryToTake(OwnPlace& place, FormerMember& former, const EtcdView& view,
+                       const std::vector<int>& wanted) {
   const Candidate& own = place.options().own;
   if (wanted.empty()) co_return Status();
   if (WouldShareRack(own, view, wanted.front())) co_await Sleep(3 * kStandbyPeriod);
   const std::vector<MemberStatus> roll = co_await CallRoll(place);
   if (place.roster() != view.roster) co_return Status();
-  UPWELL_CO_LET(seating,
-                AskForSeating(place.Ensemble(), MembersIn(roll, MemberStatus::State::kRunning)));
+  const std::vector<int> running = MembersIn(roll, MemberStatus::State::kRunning);
+  UPWELL_CO_LET(seating, AskForSeating(place.Ensemble(), running));
   for (const int index : wanted) {
     const std::optional<std::string> address = AddressIn(own, index);
     if (!address || !MayTake(index, view, roll, seating)) continue;
+    if (former.Runs()) {  // Its successor has died, and the others may need its vote.
+      if (index != place.lost_index()) continue;
+      UPWELL_CO_TRY(MarkMayVote(place.dir()));
+    } else {
+      UPWELL_CO_LET(later, co_await AwaitCallBack(place, index, *address, running));
+      if (!later) break;
+      const std::vector<MemberStatus> later_roll = co_await CallRoll(place);
+      if (place.roster() != view.roster || !MayTake(index, *later, later_roll, seating)) break;
+      ForgetMayVote(place.dir());
+    }
     // Any data here is from an earlier place, so no start may count on it.
     UPWELL_CO_TRY(BeginReplacement(place.dir()));
     spdlog::info("asking for the place of {}", view.roster.members[index]);
@@ -75,6 +116,7 @@ Task<int> StandBy(OwnPlace& place) {
     if (!std::exchange(has_warned, !status.ok()) && has_warned)
       spdlog::warn("cannot take a place for now: {}", status.message());
   };
+  FormerMember former(place);
   std::int64_t beat = 0;
   for (MonotonicTime beat_at = Now();; co_await Sleep(kStandbyPeriod)) {
     std::optional<EtcdView> view = co_await place.Look(/*everywhere=*/false);
@@ -84,6 +126,8 @@ Task<int> StandBy(OwnPlace& place) {
       view = co_await place.Look(/*everywhere=*/true);
     }
     if (const auto index = place.index()) co_return *index;
+    if (const Status tended = co_await former.Tend(view); !tended.ok())
+      spdlog::warn("{}", tended.message());
     if (!view)
       warn_once({Code::kUnavailable,
                  "no member answers. Each must run this release or a later one, with the same "
@@ -92,7 +136,7 @@ Task<int> StandBy(OwnPlace& place) {
     if (std::exchange(beat, view->spare_beat) != view->spare_beat) beat_at = Now();
     if (beat == 0 || Now() > beat_at + kSpareBeatPeriod) co_await place.Put(kSpareKey, "");
     const std::vector<int> wanted = WantedPlaces(place.options().own, *view);
-    warn_once(co_await TryToTake(place, *view, wanted));
+    warn_once(co_await TryToTake(place, former, *view, wanted));
     if (const auto index = place.index()) co_return *index;
   }
 }

@@ -21,7 +21,7 @@ bool IsTakenForDead(const EtcdView& view, int place) {
   return count >= MajorityOf(view.reports.size());
 }
 
-bool HasMemberIn(const EtcdView& view, const std::string& rack, std::optional<int> besides) {
+bool HasMemberIn(const EtcdView& view, const std::string& rack, int besides) {
   for (int place = 0; place < std::ssize(view.reports); ++place) {
     if (place != besides && view.HasReport(place) && view.reports[place].rack() == rack)
       return !rack.empty();
@@ -63,17 +63,11 @@ std::vector<std::string> Absences::Note(const EtcdView& view, const std::vector<
 }
 
 std::vector<int> WantedPlaces(const Candidate& own, const EtcdView& view) {
-  const bool spreads = !own.rack.empty() && !HasMemberIn(view, own.rack, std::nullopt);
   std::vector<int> dead;
-  std::vector<int> crowded;
   for (int place = 0; place < std::ssize(view.reports); ++place) {
-    if (!AddressIn(own, place)) continue;
-    if (IsTakenForDead(view, place)) dead.push_back(place);
-    if (spreads && view.roster.members[place] != own.founders[place] && view.HasReport(place) &&
-        HasMemberIn(view, view.reports[place].rack(), place))
-      crowded.push_back(place);
+    if (AddressIn(own, place) && IsTakenForDead(view, place)) dead.push_back(place);
   }
-  return dead.empty() ? crowded : dead;
+  return dead;
 }
 
 bool WouldShareRack(const Candidate& own, const EtcdView& view, int place) {
@@ -85,15 +79,27 @@ bool MayTake(int place, const EtcdView& view, const std::vector<MemberStatus>& r
   using enum MemberStatus::State;
   const std::vector<int> running = MembersIn(roll, kRunning);
   const bool is_settled = std::ranges::count(seating.votes, false) == 0;
-  if (!IsTakenForDead(view, place)) {
-    return is_settled && running.size() == roll.size() &&
-           std::ranges::all_of(running, [&](int other) { return view.HasReport(other); });
-  }
   // Before any roster, only an operator can have changed the members, by editing the settings.
   if (seating.has_stranger && view.roster.generation == 0) return false;
   const bool is_next = is_settled || !seating.votes[place];
   return is_next && roll[place].state == kAbsent && running.size() >= MajorityOf(roll.size()) &&
          std::ranges::all_of(running, [&](int other) { return Misses(view, other, place); });
+}
+
+bool IsReached(const std::string& address, const EtcdView& view, const std::vector<int>& running) {
+  return std::ranges::all_of(running, [&](int member) {
+    return view.HasReport(member) &&
+           std::ranges::count(view.reports[member].reached(), address) > 0;
+  });
+}
+
+std::optional<int> PlaceJustLost(const Candidate& own, const EtcdRoster& left,
+                                 const EtcdRoster& now) {
+  const std::optional<int> place = PlaceOf(own, left);
+  if (!place || PlaceOf(own, now) || now.generation <= left.generation) return {};
+  std::vector<std::string> members = left.members;
+  members[*place] = now.members[*place];
+  return members == now.members ? place : std::nullopt;
 }
 
 }  // namespace upwell

@@ -45,8 +45,7 @@ class Absences {
   std::map<std::string, Absence> absences_;  // By address.
 };
 
-// Those whose members a majority take for dead. If there is none, those that were given to a rack
-// which has another member, provided that this machine's rack has none.
+// Those whose members a majority take for dead. No member that runs ever has to give way.
 std::vector<int> WantedPlaces(const Candidate& own, const EtcdView& view);
 
 // Whether a machine in another rack should get the first try.
@@ -56,5 +55,13 @@ bool WouldShareRack(const Candidate& own, const EtcdView& view, int place);
 // agree. One change is finished before the next begins.
 bool MayTake(int place, const EtcdView& view, const std::vector<MemberStatus>& roll,
              const EtcdEnsemble::Seating& seating);
+
+// Whether all members that run have called a machine back at the address that it would have.
+bool IsReached(const std::string& address, const EtcdView& view, const std::vector<int>& running);
+
+// The place that the machine had in `left`, if etcd may still count on its vote. That is over
+// before any other place changes hands.
+std::optional<int> PlaceJustLost(const Candidate& own, const EtcdRoster& left,
+                                 const EtcdRoster& now);
 
 }  // namespace upwell

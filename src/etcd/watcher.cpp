@@ -11,7 +11,6 @@
 #include "etcd/member_directory.h"
 #include "etcd/roll_call.h"
 #include "host/services/etcd_log_store.h"
-#include "host/services/peer_port.h"
 
 namespace upwell {
 namespace {
@@ -29,24 +28,6 @@ Task<> MarkOnceCurrent(const OwnPlace& place, int own) {
   if (!marked.ok()) spdlog::warn("{}", marked.message());
 }
 
-// With no leader, etcd itself would show only what it has applied, or would not answer at all.
-Task<> TellReach(const OwnPlace& place, int own, const std::vector<MemberStatus>& roll) {
-  using enum MemberStatus::State;
-  const std::vector<int> waiting = MembersIn(roll, kWaiting);
-  if (waiting.empty() || MembersIn(roll, kAbsent).empty() ||
-      MembersIn(roll, kRunning).size() >= MajorityOf(roll.size()))
-    co_return;
-  const Result<MemberLog> log = ReadEtcdLog(place.dir());
-  if (!log.ok()) co_return;
-  const EtcdRoster& roster = place.roster();
-  pb::MemberWord word;
-  word.set_roster(FormatRoster(roster));
-  word.set_address(roster.members[own]);
-  SetReach(word, log->reach, log->pulses);
-  for (const int member : waiting)
-    co_await TellMember(place.runtime(), *place.tls(), PeerAddressOf(roster.members[member]), word);
-}
-
 Task<> Report(OwnPlace& place, int own, const EtcdView& view, std::vector<std::string> missing) {
   const pb::MemberReport& stored = view.reports[own];
   if (view.roster.generation == 0 && missing.empty() && stored.missing().empty()) co_return;
@@ -54,9 +35,14 @@ Task<> Report(OwnPlace& place, int own, const EtcdView& view, std::vector<std::s
   report.set_address(view.roster.members[own]);
   report.set_generation(view.roster.generation);
   report.mutable_missing()->Add(missing.begin(), missing.end());
+  if (!missing.empty()) {
+    for (const std::string& address : co_await CallBack(place, view.applicants))
+      report.add_reached(address);
+  }
   report.set_rack(place.options().own.rack);
   if (report.SerializeAsString() == stored.SerializeAsString()) co_return;
-  if (!missing.empty()) spdlog::warn("taking {} for dead", fmt::join(missing, " and "));
+  if (std::ssize(missing) > stored.missing_size())
+    spdlog::warn("taking {} for dead", fmt::join(missing, " and "));
   co_await place.Put(ReportKey(own), report.SerializeAsString());
 }
 
@@ -69,13 +55,20 @@ Task<> WatchWhileSeated(OwnPlace& place) {
   for (bool has_quorum = true;; co_await Sleep(kWatchPeriod)) {
     const std::optional<EtcdView> view = co_await place.Look(/*everywhere=*/!has_quorum);
     const auto roll = co_await CallRoll(place, {MemberStatus::State::kRunning});
-    if (place.index() != own) co_return;
+    // Its successor reports only once it votes, and has removed this member.
+    const bool is_seated = place.index() == own;
+    if (!is_seated && (place.lost_index() != own ||
+                       (view && view->roster == place.roster() && view->HasReport(*own))))
+      co_return;
     co_await TellReach(place, *own, roll);
+    if (!is_seated) continue;
     has_quorum = MembersIn(roll, MemberStatus::State::kRunning).size() >= MajorityOf(roll.size());
-    if (!has_quorum) {
-      absences = Absences(place.options().replace_after);
-    } else if (view && view->roster == place.roster()) {
+    if (!has_quorum) absences = Absences(place.options().replace_after);
+    if (!view || view->roster != place.roster()) continue;
+    if (has_quorum) {
       co_await Report(place, *own, *view, absences.Note(*view, roll, Now()));
+    } else if (!view->HasReport(*own)) {  // A former member may make up the quorum.
+      co_await Report(place, *own, *view, {});
     }
   }
 }

@@ -7,7 +7,7 @@
 namespace upwell {
 
 // It keeps the roster on the member's disk, reports the members that are dead, and tells those that
-// wait how far this one's log reaches. It stops a member that has lost its place, and ends with it.
+// wait how far this one's log reaches. It stops a member whose successor votes, and ends with it.
 class Watcher {
  public:
   // Call it before this process has any thread, runtime or lock of its own.

@@ -3,10 +3,13 @@
 # ruff: noqa: F811
 
 import json
+import os
 import shutil
 import signal
+import socket
 
 import pytest
+from harness import upwell as run
 from harness import wait_until
 from test_deployment import MACHINES, Deployment, copy_running
 from test_etcd_restarts import put_back, site, stop_all  # noqa: F401
@@ -138,6 +141,97 @@ def test_a_snapshot_of_a_whole_machine_waits_for_the_archive_which_gives_it_away
         await_log(site, name, "the archive has seen version")
     boot(site, 3)
     count_on(site, 4)
+
+
+@pytest.fixture
+def bereft(tmp_path):
+    """The third member has died, and the fourth machine has only its node so far."""
+    site = Deployment(tmp_path, founders=range(1, 5))
+    site.etcd_flags = [SOON]
+    try:
+        site.found()
+        site.connect("writer").create_array("a", shape=(1,), dtype="int32")[:] = 1
+        await_marks(site, MACHINES)
+        site.stop("etcd", 3)
+        yield site
+    finally:
+        site.scrap()
+
+
+def replace_until(site, monkeypatch, step):
+    """Starts the successor with an etcdctl that fails at that step, and waits until it is there."""
+    program, reached = site.root / "bin/etcdctl", site.root / "reached"
+    program.parent.mkdir()
+    program.write_text(
+        f"""#!/bin/sh
+        case "$*" in *"member {step}"*) touch '{reached}'; exit 1;; esac
+        exec '{shutil.which("etcdctl")}' "$@"
+        """
+    )
+    program.chmod(0o755)
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", str(program.parent), prepend=os.pathsep)
+        site.start("etcd", 4)
+    wait_until(reached.exists, 120)
+    site.etcd_flags = []
+
+
+@pytest.mark.parametrize(("step", "absent"), [("promote", 1), ("remove", 1), ("remove", 3)])
+def test_one_machine_stays_away_after_a_power_cut_amid_a_replacement(
+    bereft, monkeypatch, step, absent
+):
+    replace_until(bereft, monkeypatch, step)
+    stop_all(bereft)
+    boot(bereft, *{1, 2, 3, 4} - {absent})
+    count_on(bereft, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=upwell.Unavailable, reason="etcd then has four voters")
+def test_etcd_goes_on_if_a_successor_dies_before_it_has_removed_the_dead_member(
+    bereft, monkeypatch
+):
+    replace_until(bereft, monkeypatch, "remove")
+    stop_all(bereft)
+    boot(bereft, 1, 2)
+    for machine in (3, 4):
+        bereft.start("node", machine)
+    for machine in (1, 2):
+        bereft.await_etcd(machine)
+    credentials = bereft.credentials("reader")
+    assert upwell.connect(bereft.address, credentials=credentials, timeout=10)["a"][0] == 1
+
+
+def test_a_machine_that_cannot_be_called_at_its_port_takes_no_place(bereft):
+    with socket.create_server((bereft.host(4), bereft.port + 5)):
+        bereft.start("etcd", 4)
+        await_log(bereft, "etcd-4", "cannot take a place for now: cannot listen")
+        assert not list(bereft.root.glob("etcd-?/roster"))
+    bereft.await_etcd(4)
+
+
+def test_the_members_of_before_a_recovery_do_not_revive_their_etcd(bereft):
+    site = bereft
+    site.start("etcd", 4)
+    for dead, successor in ((2, 5), (1, 6)):
+        await_marks(site, [successor - 1])
+        site.stop("etcd", dead)
+        site.start("etcd", successor)
+    await_marks(site, [6])
+    count_on(site, 1)
+    assert site.run("admin", "flush").returncode == 0
+    stop_all(site)
+    site.etcd_flags = []
+    for machine in MACHINES:
+        shutil.rmtree(site.root / f"etcd-{machine}")
+        run(*site.command("etcd", machine), "--found")
+        site.start("etcd", machine)
+    run("recover", "--config", site.root / "etc/upwell.toml")
+    for machine in (4, 5, 6):
+        site.start("etcd", machine)
+    wait_until(lambda: not any(path.read_text() for path in site.root.glob("etcd-?/roster")), 120)
+    for machine in site.founders:
+        site.start("node", machine)
+    count_on(site, 2)
 
 
 def test_every_first_machine_dies_in_turn_and_the_rest_outlast_a_power_cut(tmp_path):

@@ -15,6 +15,9 @@ namespace upwell {
 // These keys belong to no cluster's prefix, since several clusters may share the members.
 inline constexpr const char* kRosterKey = "upwell-etcd/roster";
 inline constexpr const char* kSpareKey = "upwell-etcd/spare";
+// Followed by the address at which a machine that wants a place asks to be called back.
+inline constexpr const char* kApplicantPrefix = "upwell-etcd/applicant/";
+inline constexpr const char* kApplicantsEnd = "upwell-etcd/applicant0";
 std::string ReportKey(std::size_t place);
 
 // How often some machine that stands by puts `kSpareKey`.
@@ -39,6 +42,7 @@ struct EtcdView {
   std::int64_t spare_beat = 0;                 // Keeps changing while any machine stands by.
   std::string head = {};                       // Changes whenever the nodes append to their log.
   std::int64_t revision = 0;
+  std::vector<std::string> applicants = {};
 
   // Whether the member in that place has noted this roster.
   bool HasReport(std::size_t place) const;

@@ -75,6 +75,10 @@ Task<std::vector<EtcdView>> RosterFinder::AskAll(std::vector<std::string> addres
     range.set_key(key);
     range.set_may_lag(true);
   }
+  etcd::Range& applicants = *txn.add_then()->mutable_read();
+  applicants.set_key(kApplicantPrefix);
+  applicants.set_end(kApplicantsEnd);
+  applicants.set_may_lag(true);
   if (with_write) txn.add_then()->mutable_erase()->set_key("upwell-etcd/nothing");
 
   std::vector<Task<std::optional<etcd::TxnResponse>>> calls;
@@ -100,6 +104,10 @@ Task<std::vector<EtcdView>> RosterFinder::AskAll(std::vector<std::string> addres
     for (std::size_t place = 0; place < founders_.size(); ++place) {
       pb::MemberReport& report = view.reports.emplace_back();
       if (!report.ParseFromString(found[ReportKey(place)].value())) report.Clear();
+    }
+    for (const auto& [key, entry] : found) {
+      if (key.starts_with(kApplicantPrefix) && ParseAddress(entry.value()).ok())
+        view.applicants.push_back(entry.value());
     }
     Hear(*roster);
     answering_.push_back(addresses[i]);

@@ -152,6 +152,25 @@ TEST(ColdStart, TheArchiveMustHaveTheLogsLastPulseAndNonePastItsEnd) {
   EXPECT_TRUE(starts(kWrite + 1, kOldPulse, /*version=*/kWrite + 1));
 }
 
+TEST(ColdStart, AFormerMemberCountsOnlyWhereTheRestAreNoMajority) {
+  const StandIn former{2, kWrite - 3};
+  const MemberStatus successor{State::kWaiting};
+  const std::vector said = {Said(2, kWrite, {1, 2, 3}), Said(3, kWrite, {1, 2, 3})};
+  const auto roll = WithStandIn({{}, Waiting(kWrite), successor}, former);
+  EXPECT_TRUE(CheckAbsentAreNotNeeded(roll, said).ok());
+  EXPECT_EQ(DecideStart(roll, 1, true), NextStep::kStart);
+  EXPECT_EQ(DecideStart(roll, 2, true), NextStep::kWait);
+  EXPECT_FALSE(
+      CheckAbsentAreNotNeeded(WithStandIn({{}, Waiting(kWrite - 1), successor}, former), said)
+          .ok());
+  const auto step = [&](MemberStatus first, MemberStatus second, int own) {
+    return DecideStart(WithStandIn({first, second, successor}, former), own, true);
+  };
+  EXPECT_EQ(step({}, {State::kRunning}, 2), NextStep::kRejoin);
+  EXPECT_EQ(step({}, {}, 2), NextStep::kWait);
+  EXPECT_EQ(step(Waiting(kWrite), {State::kRunning}, 0), NextStep::kStart);
+}
+
 TEST(ColdStart, AMachineIsInDoubtIfAnyOfItsNodesIsOrIsOfAnotherLife) {
   const std::vector roll = {Waiting(kWrite), Waiting(kWrite), MemberStatus()};
   const auto said = [](int node) { return Said(node, kWrite, {1, 1, 2, 2, 3, 3}); };

@@ -92,20 +92,33 @@ TEST_F(Succession, ReportsUnderAnotherRosterAndAnOperatorsOwnChangeTakeNoPlace) 
   EXPECT_TRUE(WantedPlaces({three_, "x"}, view).empty());
 }
 
-TEST_F(Succession, ARackThatReturnsGetsAMemberBack) {
-  const auto wanted = [&](const std::string& rack, const EtcdView& view) {
-    return WantedPlaces({three_, "y", {}, rack}, view);
-  };
+TEST_F(Succession, ARackWithNoMemberIsPreferredButTakesNoLivingMembersPlace) {
   const EtcdView crowded = ViewOf(changed_, "121");
-  EXPECT_EQ(wanted("3", crowded), std::vector{2});
-  EXPECT_TRUE(wanted("2", crowded).empty());
-  EXPECT_TRUE(wanted("", crowded).empty());
-  EXPECT_TRUE(wanted("4", ViewOf(changed_, "123")).empty());
-  EXPECT_TRUE(wanted("3", ViewOf(changed_)).empty());
-  EXPECT_TRUE(wanted("3", ViewOf(changed_, "112")).empty());  // The operator chose those two.
-  const EtcdEnsemble::Seating all{{true, true, true}};
-  EXPECT_TRUE(MayTake(2, crowded, {{kRunning}, {kRunning}, {kRunning}}, all));
-  EXPECT_FALSE(MayTake(2, crowded, {{kRunning}, {kAbsent}, {kRunning}}, all));
+  EXPECT_TRUE(WantedPlaces({three_, "y", {}, "3"}, crowded).empty());
+  EXPECT_FALSE(MayTake(2, crowded, {{kRunning}, {kRunning}, {kRunning}}, {{true, true, true}}));
+  EXPECT_FALSE(WouldShareRack({three_, "y", {}, "3"}, crowded, 2));
+  EXPECT_TRUE(WouldShareRack({three_, "y", {}, "2"}, crowded, 2));
+}
+
+TEST_F(Succession, EveryMemberThatRunsMustHaveCalledTheMachineBack) {
+  EtcdView view = ViewOf(changed_);
+  view.reports[0].add_reached("y:5");
+  view.reports[1].add_reached("z:5");
+  EXPECT_FALSE(IsReached("y:5", view, {0, 1}));
+  view.reports[1].add_reached("y:5");
+  EXPECT_TRUE(IsReached("y:5", view, {0, 1}));
+  ++view.roster.generation;
+  EXPECT_FALSE(IsReached("y:5", view, {0, 1}));
+}
+
+TEST_F(Succession, OnlyTheMemberWhosePlaceChangedLastMayStillVote) {
+  const Candidate third{three_, "c", 2};
+  const EtcdRoster first{0, three_};
+  EXPECT_EQ(PlaceJustLost(third, first, changed_), 2);
+  EXPECT_EQ(PlaceJustLost(third, first, {8, {"a:1", "b:3", "y:5"}}), 2);
+  EXPECT_FALSE(PlaceJustLost(third, first, {8, {"a:1", "y:3", "x:5"}}));
+  EXPECT_FALSE(PlaceJustLost(third, first, {8, three_}));
+  EXPECT_FALSE(PlaceJustLost({three_, "x"}, changed_, first));  // After a recovery.
 }
 
 TEST_F(Succession, AnOlderRosterIsBelievedOnlyFromAMajorityThatTakesWrites) {

@@ -1,0 +1,30 @@
+// Runs a member that has lost its place, for as long as etcd may still count on its vote.
+#pragma once
+
+#include "etcd/own_place.h"
+#include "os/process.h"
+
+namespace upwell {
+
+inline constexpr const char* kStandingIn = "standing-in";  // Names a `Daemon`.
+
+// No node can reach it. It ends with this object.
+class FormerMember {
+ public:
+  explicit FormerMember(OwnPlace& place) : place_(place), process_(place.dir(), kStandingIn) {}
+  FormerMember(const FormerMember&) = delete;
+  FormerMember& operator=(const FormerMember&) = delete;
+  ~FormerMember() { std::ignore = Kill({process_}); }
+
+  // Starts or stops it. Call it after each look, with what that gave.
+  Task<Status> Tend(const std::optional<EtcdView>& view);
+  bool Runs() { return process_.started() && !process_.ExitStatus(); }
+
+ private:
+  OwnPlace& place_;
+  Daemon process_;
+  HeldAddress held_;
+  bool is_succeeded_ = false;
+};
+
+}  // namespace upwell
