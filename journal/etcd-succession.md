@@ -15,7 +15,7 @@ setting did, so [the same code](bug-etcd-restart-wipes-a-sound-member.md) lets t
 3. It waits until a majority has the new roster on disk. Otherwise two members that were replaced, and one old disk, could meet after a power cut under an old roster and take themselves for all.
 4. It joins as a learner, is promoted, and only then removes the old member. If it dies on the way, its place is reported in turn.
 
-Until the successor reports, the old member may be needed for a quorum. So if it returns, it **stands in**: it runs on its original data where no node can reach it. Members that wait count it in its successor's place, but only if
+Until the successor reports, the old member may be needed for a quorum. So if it returns and is needed, it **stands in**: it runs on its original data where no node can reach it. Members that wait count it in its successor's place, but only if
 they are no majority otherwise, since it may have been removed. They still need the [usual proof](bug-two-etcd-members-wait.md). A successor marks its directory before it is promoted. With that mark it starts without first asking for a write, which may need its vote.
 
 The nodes must have appended, since they refuse an etcd that was put back. Its absent member may then have the only newest log, and must keep its place.
@@ -36,6 +36,10 @@ A tester, a model, found these in the first version, before the release. None lo
 | In a healthy cluster, one failure at the wrong moment stopped everything. | A machine in a rack with no member took a place back from a living one. That is deleted, and the operator moves such a member. |
 | A machine with closed ports took a place, lost it after 30 s, and took it again for ever. | We thought that a member which catches up can be reached. Raft runs over its own connections. |
 | After a recovery, the old members revived their etcd, and nodes preferred it for its later roster. | We thought that emptying the first machines emptied etcd. |
+
+Our first fix had two bugs of its own, which the tester's scripts found. The old member stood in whenever it could. A member with a snapshot from before the replacement then started beside it, and the cluster stayed down.
+Those two are a majority of the old members, and need not have the longest log. So it now stops for any start that does not count on it. And a slow successor that had lost the place again removed its new holder.
+It now reads the roster before each change.
 
 ## Certificates
 

@@ -107,17 +107,28 @@ Status CheckAbsentAreNotNeeded(const std::vector<MemberStatus>& roll,
   return status;
 }
 
-std::vector<MemberStatus> WithStandIn(std::vector<MemberStatus> roll, const StandIn& stand_in) {
+bool CountsOnStandIn(const std::vector<MemberStatus>& roll, int place) {
   const auto can_vote = [](const MemberStatus& member) {
     return member.state == State::kRunning || member.log_end != RaftPosition();
   };
-  MemberStatus& successor = roll[stand_in.place];
-  if (successor.state == State::kWaiting && !can_vote(successor) &&
-      std::cmp_less(std::ranges::count_if(roll, can_vote), MajorityOf(roll.size()))) {
-    successor = {.state = State::kRunning,
-                 .reach = stand_in.reach,
-                 .is_original = true,
-                 .pulses = stand_in.pulses};
+  return roll[place].state == State::kWaiting && !can_vote(roll[place]) &&
+         std::cmp_less(std::ranges::count_if(roll, can_vote), MajorityOf(roll.size()));
+}
+
+bool IsStandInInTheWay(const std::vector<MemberStatus>& roll, int place) {
+  const auto waits_with_log = [](const MemberStatus& member) {
+    return member.log_end != RaftPosition();
+  };
+  return !CountsOnStandIn(roll, place) && std::ranges::any_of(roll, waits_with_log) &&
+         MembersIn(roll, State::kRunning).size() < MajorityOf(roll.size());
+}
+
+std::vector<MemberStatus> WithStandIn(std::vector<MemberStatus> roll, const StandIn& stand_in) {
+  if (CountsOnStandIn(roll, stand_in.place)) {
+    roll[stand_in.place] = {.state = State::kRunning,
+                            .reach = stand_in.reach,
+                            .is_original = true,
+                            .pulses = stand_in.pulses};
   }
   return roll;
 }

@@ -27,8 +27,13 @@ struct StandIn {
   PulseRange pulses = {};
 };
 
-// Counts it for its successor, if that waits without a log and the rest are no majority. Otherwise
-// they must not count on it, since etcd may have removed it.
+// Whether its successor waits without a log, and the rest are no majority. Otherwise they must not
+// count on it, since etcd may have removed it.
+bool CountsOnStandIn(const std::vector<MemberStatus>& roll, int place);
+// Whether a member may be about to start that does not count on it. Those two could then elect a
+// leader without the longest log. So it stops, and that member waits until it has.
+bool IsStandInInTheWay(const std::vector<MemberStatus>& roll, int place);
+// Puts it in its successor's place, if it is counted on.
 std::vector<MemberStatus> WithStandIn(std::vector<MemberStatus> roll, const StandIn& stand_in);
 
 enum class NextStep : std::uint8_t { kWait, kStart, kRejoin, kStandBack, kGiveUp, kNewRoster };

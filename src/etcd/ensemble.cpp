@@ -197,12 +197,15 @@ Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) c
   return found;
 }
 
-Result<std::vector<std::string>> EtcdEnsemble::FormerVoters(int member, int asked) const {
+Result<std::vector<std::string>> EtcdEnsemble::Predecessors(int member, int asked) const {
   UPWELL_LET(listed, ListMembers(asked));
+  const auto own = std::ranges::find(listed, PeerUrl(member), &Identity::peer_url);
+  if (own == listed.end() || own->learner)
+    return Status(Code::kDataLoss, "etcd has removed this member");
   std::vector<std::string> ids;
   for (const Identity& one : listed) {
     const auto is_there = [&](const Member& known) { return Url(known.peer) == one.peer_url; };
-    if (from_roster_ && !one.learner && std::ranges::none_of(members_, is_there) &&
+    if (from_roster_ && std::ranges::none_of(members_, is_there) &&
         (one.name == NameOf(member) || one.name.empty()))
       ids.push_back(one.id);
   }

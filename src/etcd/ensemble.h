@@ -83,8 +83,9 @@ class EtcdEnsemble {
   Result<std::string> PredecessorOf(int member, int asked, const Watch& watch);
   Result<Identity> IdentityOf(int member, int asked) const;
 
-  // Under a roster, those two pass over the predecessors that still vote. This gives their ids.
-  Result<std::vector<std::string>> FormerVoters(int member, int asked) const;
+  // Under a roster, those two pass over the predecessors that still vote. This gives the ids of all
+  // predecessors, and fails with kDataLoss unless the member itself votes.
+  Result<std::vector<std::string>> Predecessors(int member, int asked) const;
 
   Result<Seating> SeatingAt(int asked) const;
 

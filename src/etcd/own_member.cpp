@@ -113,8 +113,16 @@ Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
     if (IsSuperseded(log, roll)) return NextStep::kStandBack;
     running = MembersIn(hearing.roll, State::kRunning);
     const bool is_due = hearing.lasted >= kTimeForLatecomers;
-    // A recovery founds its etcd on the first machines. Later members need time to find that.
-    if (roster_.generation > 0 && !is_due && running.empty()) return NextStep::kWait;
+    if (hearing.stand_in && IsStandInInTheWay(hearing.roll, hearing.stand_in->place))
+      return NextStep::kWait;
+    // It takes time to find the etcd of a recovery, or to hear of a member that stands in.
+    const bool may_hear_more =
+        running.empty() || std::ranges::any_of(roll, [](const MemberStatus& one) {
+          return one.state == State::kWaiting && one.log_end == RaftPosition();
+        });
+    if (roster_.generation > 0 && !is_due && may_hear_more &&
+        running.size() < MajorityOf(roll.size()))
+      return NextStep::kWait;
     const Status proof = CheckAbsentAreNotNeeded(roll, hearing.testimonies);
     const bool trusted =
         fs::exists(dir_ / kTrusted) || (proof.ok() && (is_due || !running.empty()));

@@ -8,6 +8,7 @@
 #include "etcd/member_directory.h"
 #include "etcd/programs.h"
 #include "etcd/wal.h"
+#include "host/services/etcd_roster.h"
 #include "os/process.h"
 
 namespace upwell {
@@ -70,6 +71,7 @@ class Rejoining {
       UPWELL_TRY(CheckMachineIsFit(status));
     }
     UPWELL_TRY(CheckCanJoinAnew());
+    UPWELL_TRY(CheckHasPlace(watch_others_));
     UPWELL_TRY(TakeNewIdentity());
     const Status status = CatchUp(Duration::max());
     return status.code() == Code::kDataLoss ? Status(Code::kUnavailable, status.message()) : status;
@@ -228,17 +230,30 @@ class Rejoining {
     return status;
   }
 
+  // A newcomer that is slow may itself be taken for dead, and must not remove its own successor.
+  Status CheckHasPlace(const EtcdEnsemble::Watch& watch) {
+    return ensemble_.Retry(watch, [&]() -> Status {
+      UPWELL_LET(said,
+                 ensemble_.Control({others_.front()}, {"get", "--print-value-only", kRosterKey}));
+      const auto roster = ParseRoster(said.substr(0, said.find('\n') + 1), ensemble_.size());
+      if (!roster || roster->members[member_] == ensemble_.ClientAddress(member_)) return {};
+      return {Code::kOutdated, "the members have changed"};
+    });
+  }
+
   // The predecessor goes last, so that its return helps at any step if another member fails.
   Status TakeVote(const EtcdEnsemble::Watch& watch) {
     UPWELL_TRY(ensemble_.Retry(watch, [&] {
       return HasEtcdLog(dir_) ? Status() : Status(Code::kUnavailable, "it has begun no log");
     }));
+    UPWELL_TRY(CheckHasPlace(watch));
     UPWELL_TRY(MarkMayVote(dir_));
     UPWELL_TRY(ChangeMembers(watch, [](const Identity& now) {
       return now.learner ? Words{"member", "promote", now.id} : Words{};
     }));
     UPWELL_TRY(ensemble_.Retry(watch, [&]() -> Status {
-      UPWELL_LET(ids, ensemble_.FormerVoters(member_, others_.front()));
+      UPWELL_LET(ids, ensemble_.Predecessors(member_, others_.front()));
+      if (!ids.empty()) UPWELL_TRY(CheckHasPlace(watch));
       for (const std::string& id : ids)
         UPWELL_TRY(ensemble_.Control(others_, {"member", "remove", id}));
       return {};

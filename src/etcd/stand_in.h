@@ -16,14 +16,20 @@ class FormerMember {
   FormerMember& operator=(const FormerMember&) = delete;
   ~FormerMember() { std::ignore = Kill({process_}); }
 
-  // Starts or stops it. Call it after each look, with what that gave.
-  Task<Status> Tend(const std::optional<EtcdView>& view);
+  // Starts and stops it as the others need, until this is cancelled.
+  Task<> Run();
+  void Note(const EtcdView& view);  // Call it after each look.
   bool Runs() { return process_.started() && !process_.ExitStatus(); }
 
  private:
+  std::optional<int> Index() const;
+  Task<Status> Tend();
+  Status Start(int index);
+
   OwnPlace& place_;
   Daemon process_;
   HeldAddress held_;
+  MonotonicTime vacant_since_ = kNever;  // A majority has run without the successor.
   bool is_succeeded_ = false;
 };
 

@@ -117,6 +117,8 @@ Task<int> StandBy(OwnPlace& place) {
       spdlog::warn("cannot take a place for now: {}", status.message());
   };
   FormerMember former(place);
+  Scope tending;
+  tending.Spawn(former.Run());
   std::int64_t beat = 0;
   for (MonotonicTime beat_at = Now();; co_await Sleep(kStandbyPeriod)) {
     std::optional<EtcdView> view = co_await place.Look(/*everywhere=*/false);
@@ -126,8 +128,7 @@ Task<int> StandBy(OwnPlace& place) {
       view = co_await place.Look(/*everywhere=*/true);
     }
     if (const auto index = place.index()) co_return *index;
-    if (const Status tended = co_await former.Tend(view); !tended.ok())
-      spdlog::warn("{}", tended.message());
+    if (view) former.Note(*view);
     if (!view)
       warn_once({Code::kUnavailable,
                  "no member answers. Each must run this release or a later one, with the same "

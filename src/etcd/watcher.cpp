@@ -60,6 +60,7 @@ Task<> WatchWhileSeated(OwnPlace& place) {
     if (!is_seated && (place.lost_index() != own ||
                        (view && view->roster == place.roster() && view->HasReport(*own))))
       co_return;
+    if (!is_seated && IsStandInInTheWay(roll, *own)) co_return;
     co_await TellReach(place, *own, roll);
     if (!is_seated) continue;
     has_quorum = MembersIn(roll, MemberStatus::State::kRunning).size() >= MajorityOf(roll.size());

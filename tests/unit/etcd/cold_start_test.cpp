@@ -171,6 +171,18 @@ TEST(ColdStart, AFormerMemberCountsOnlyWhereTheRestAreNoMajority) {
   EXPECT_EQ(step(Waiting(kWrite), {State::kRunning}, 0), NextStep::kStart);
 }
 
+TEST(ColdStart, AFormerMemberMakesWayForAStartThatDoesNotCountOnIt) {
+  const MemberStatus old = Waiting(kWrite - 3);
+  const MemberStatus runs{State::kRunning};
+  const MemberStatus empty{State::kWaiting};
+  EXPECT_TRUE(IsStandInInTheWay({old, {}, Waiting(kWrite)}, 2));
+  EXPECT_TRUE(IsStandInInTheWay({old, {}, runs}, 2));
+  EXPECT_TRUE(IsStandInInTheWay({old, runs, empty}, 2));
+  EXPECT_FALSE(IsStandInInTheWay({old, {}, empty}, 2));  // The proof is then about these two logs.
+  EXPECT_FALSE(IsStandInInTheWay({{}, runs, {}}, 2));
+  EXPECT_FALSE(IsStandInInTheWay({old, runs, runs}, 2));
+}
+
 TEST(ColdStart, AMachineIsInDoubtIfAnyOfItsNodesIsOrIsOfAnotherLife) {
   const std::vector roll = {Waiting(kWrite), Waiting(kWrite), MemberStatus()};
   const auto said = [](int node) { return Said(node, kWrite, {1, 1, 2, 2, 3, 3}); };
