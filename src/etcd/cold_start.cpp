@@ -107,6 +107,32 @@ Status CheckAbsentAreNotNeeded(const std::vector<MemberStatus>& roll,
   return status;
 }
 
+bool CountsOnStandIn(const std::vector<MemberStatus>& roll, int place) {
+  const auto can_vote = [](const MemberStatus& member) {
+    return member.state == State::kRunning || member.log_end != RaftPosition();
+  };
+  return roll[place].state == State::kWaiting && !can_vote(roll[place]) &&
+         std::cmp_less(std::ranges::count_if(roll, can_vote), MajorityOf(roll.size()));
+}
+
+bool IsStandInInTheWay(const std::vector<MemberStatus>& roll, int place) {
+  const auto waits_with_log = [](const MemberStatus& member) {
+    return member.log_end != RaftPosition();
+  };
+  return !CountsOnStandIn(roll, place) && std::ranges::any_of(roll, waits_with_log) &&
+         MembersIn(roll, State::kRunning).size() < MajorityOf(roll.size());
+}
+
+std::vector<MemberStatus> WithStandIn(std::vector<MemberStatus> roll, const StandIn& stand_in) {
+  if (CountsOnStandIn(roll, stand_in.place)) {
+    roll[stand_in.place] = {.state = State::kRunning,
+                            .reach = stand_in.reach,
+                            .is_original = true,
+                            .pulses = stand_in.pulses};
+  }
+  return roll;
+}
+
 std::vector<int> MembersIn(const std::vector<MemberStatus>& roll, State state) {
   std::vector<int> members;
   for (int member = 0; member < std::ssize(roll); ++member) {
@@ -125,6 +151,7 @@ NextStep DecideStart(const std::vector<MemberStatus>& roll, int own, bool truste
   if (MembersIn(roll, State::kRunning).size() > roll.size() / 2) return NextStep::kRejoin;
   if (!trusted && !MembersIn(roll, State::kAbsent).empty()) return NextStep::kWait;
   const std::vector<int> waiting = MembersIn(roll, State::kWaiting);
+  if (waiting.empty()) return NextStep::kWait;  // Another stands in for this one.
   const int longest =
       *std::ranges::max_element(waiting, {}, [&](int member) { return roll[member].log_end; });
   if (roll[longest].log_end == RaftPosition{})

@@ -20,6 +20,22 @@ struct MemberStatus {
   PulseRange pulses = {};  // Told together with `reach`.
 };
 
+// A member that has lost its place, and runs on its original data until its successor votes.
+struct StandIn {
+  int place = 0;
+  std::uint64_t reach = 0;
+  PulseRange pulses = {};
+};
+
+// Whether its successor waits without a log, and the rest are no majority. Otherwise they must not
+// count on it, since etcd may have removed it.
+bool CountsOnStandIn(const std::vector<MemberStatus>& roll, int place);
+// Whether a member may be about to start that does not count on it. Those two could then elect a
+// leader without the longest log. So it stops, and that member waits until it has.
+bool IsStandInInTheWay(const std::vector<MemberStatus>& roll, int place);
+// Puts it in its successor's place, if it is counted on.
+std::vector<MemberStatus> WithStandIn(std::vector<MemberStatus> roll, const StandIn& stand_in);
+
 enum class NextStep : std::uint8_t { kWait, kStart, kRejoin, kStandBack, kGiveUp, kNewRoster };
 
 // A member that finds a quorum running rejoins it. Otherwise, once all have been heard, the
