@@ -1,0 +1,58 @@
+#include "client/catalog/history.h"
+
+#include "client/cluster/calls.h"
+#include "client/cluster/metadata.h"
+#include "client/write/write.h"
+#include "grid/reference.h"
+#include "wire/history_methods.h"
+
+namespace upwell {
+namespace {
+
+Task<Status> CheckHasHistory(Client& client) {
+  UPWELL_CO_LET(has_it, co_await HasLevel(client, Level::kRelease05));
+  if (has_it) co_return Status();
+  co_return Status(Code::kInvalidArgument, "history begins once all nodes have been upgraded");
+}
+
+Task<Status> CommitHistoryEdit(Client& client, std::string name, pb::Edit edit, bool* in_doubt) {
+  if (!name.empty()) UPWELL_CO_TRY(CheckNameOrReference(name));
+  edit.mutable_history()->set_name(std::move(name));
+  co_return (co_await CommitEdit(client, std::move(edit), in_doubt)).status();
+}
+
+}  // namespace
+
+Task<Result<std::vector<MomentInfo>>> ListHistory(
+    Client& client, std::string name,
+    std::optional<std::chrono::system_clock::time_point> first_since) {
+  if (!name.empty()) UPWELL_CO_TRY(CheckNameOrReference(name));
+  UPWELL_CO_TRY(co_await CheckHasHistory(client));
+  pb::HistoryRequest request;
+  request.set_name(std::move(name));
+  if (first_since) request.set_first_since_us(first_since->time_since_epoch() / 1us);
+  UPWELL_CO_LET(response, co_await AskAnyNode<HistoryMethod>(client, request, "list the history"));
+  std::vector<MomentInfo> moments;
+  for (const pb::HistoryResponse::Moment& one : response.moments()) {
+    moments.push_back({std::chrono::system_clock::time_point(one.time_us() * 1us),
+                       one.user(),
+                       one.what(),
+                       {one.name(), one.version(), /*lasting=*/true, 0, one.id()}});
+  }
+  co_return moments;
+}
+
+Task<Status> KeepHistory(Client& client, std::string name, std::chrono::microseconds time,
+                         bool* in_doubt) {
+  pb::Edit edit;
+  edit.mutable_history()->set_keep_us(time.count());
+  return CommitHistoryEdit(client, std::move(name), std::move(edit), in_doubt);
+}
+
+Task<Status> PurgeHistory(Client& client, std::string name, bool* in_doubt) {
+  pb::Edit edit;
+  edit.mutable_history()->set_purge(true);
+  return CommitHistoryEdit(client, std::move(name), std::move(edit), in_doubt);
+}
+
+}  // namespace upwell
