@@ -15,6 +15,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [A batch carries its level, and a checkpoint a hash](levels.md)
 - [Users live in the log, and members give receipts](users.md)
 - [Snapshots that copy nothing, and a catalog of ten years](catalog-history.md)
+- [A day of history, and a revert in one commit](history.md)
 - [A day of commits without the archive](long-outage.md)
 - [A catalog that edits do not copy](catalog.md)
 - [Datasets from other tools: whole, and as labelled](datasets.md)
