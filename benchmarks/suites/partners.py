@@ -41,7 +41,7 @@ def rebuild_time(args: argparse.Namespace, address: str, rng: random.Random) -> 
     values = write(address, "large", 128 * args.nodes, 2**14)
     began = time.monotonic()
     kill(address, 1, rng)
-    while (status := command.status(address))["shards_moving"] or not status["safe"]:
+    while (status := command.status(address))["shards_moving"] or status["shards_with_one_copy"]:
         time.sleep(0.02)
     took = time.monotonic() - began
     assert (upwell.connect(address)["large"][:] == values).all()
@@ -74,7 +74,6 @@ def main() -> None:
         rebuild_s = rebuild_time(args, address, rng)
         for pair in range(args.pairs):
             command.upwell("up", "--dir", directory)
-            command.upwell("status", "--wait=2min", "--cluster", address)
             unreadable += not outlasts_pair(args, address, f"step-{pair}", rng)
     print(json.dumps({"rebuild_s": rebuild_s, "pairs": args.pairs, "unreadable": unreadable}))
 

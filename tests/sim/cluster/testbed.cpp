@@ -156,7 +156,7 @@ Task<> Testbed::VouchForWipedNotaries() {
     for (const NodeStatus& node : status->nodes) {
       const Machine& machine =
           *std::ranges::find(cluster.machines, node.address, &Machine::address);
-      if (node.state != "up" || machine.reboots == 0 || !machine.disk.was_restored()) continue;
+      if (node.counters.empty() || machine.reboots == 0 || !machine.disk.was_restored()) continue;
       pb::AdminRequest request;
       request.set_dead(node.id);
       (void)co_await upwell::Administer(client, request);
