@@ -432,7 +432,8 @@ class Node {
            checkpointer_.trouble().code() == Code::kNoSpace ||
            pulse_.trouble().code() == Code::kNoSpace;
   };
-  HistoryService history_{log_, options_, world_.runtime, barriers_, appender_, archive_, dirty_, archive_is_full_};
+  HistoryService history_{log_,      options_, world_.runtime, barriers_,
+                          appender_, archive_, dirty_,         archive_is_full_};
   WaitService waits_{log_};
   StatusService status_{log_,       options_,   counters_,         barriers_, tiers_,
                         pieces_,    dirty_,     images_,           archiver_, scrubber_,

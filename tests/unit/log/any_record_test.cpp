@@ -3,10 +3,10 @@
 
 #include "base/limits.h"
 #include "log/breadth.h"
+#include "log/catalog_rules.h"
 #include "log/catalog_writer.h"
 #include "log/disturbance.h"
 #include "log/edits.h"
-#include "log/catalog_rules.h"
 #include "log/moments.h"
 #include "log/prepared.h"
 #include "log/revert.h"
@@ -408,7 +408,9 @@ void ExpectSound(const LogState& state) {
   recounted.ForEachBelow("", nullptr, std::nullopt, [&](const NamedEntry& entry) {
     const std::string above = ParentOf(entry.name);
     const bool is_copy = entry.array && entry.array->original != ArrayId{};
-    EXPECT_TRUE(is_copy ? recounted.names.contains(above) : above.empty() || recounted.groups.contains(above)) << entry.name;
+    EXPECT_TRUE(is_copy ? recounted.names.contains(above)
+                        : above.empty() || recounted.groups.contains(above))
+        << entry.name;
     EXPECT_NE(recounted.names.contains(entry.name), recounted.groups.contains(entry.name));
     return true;
   });
@@ -450,14 +452,17 @@ TEST(AnyRecord, IsRefusedWithoutTraceOrLeavesAStateThatCanBeStored) {
 }
 
 // By name, the digests of what the snapshot keeps of `catalog`, or sees there if it `looks_back`.
-std::map<std::string, std::uint64_t> Kept(const Catalog& catalog, const SnapshotEntry& snapshot, bool looks_back) {
+std::map<std::string, std::uint64_t> Kept(const Catalog& catalog, const SnapshotEntry& snapshot,
+                                          bool looks_back) {
   std::map<std::string, std::uint64_t> kept;
-  catalog.ForEachBelow("", looks_back ? &snapshot : nullptr, std::nullopt, [&](const NamedEntry& one) {
-    if (looks_back || snapshot.Sees(one.name))
-      kept[one.name] = one.array ? DigestOf(*one.array) : DigestOf(one.name, *one.group);
-    EXPECT_TRUE(!looks_back || !one.array || catalog.Find(one.array->id(), snapshot) == one.array);
-    return true;
-  });
+  catalog.ForEachBelow(
+      "", looks_back ? &snapshot : nullptr, std::nullopt, [&](const NamedEntry& one) {
+        if (looks_back || snapshot.Sees(one.name))
+          kept[one.name] = one.array ? DigestOf(*one.array) : DigestOf(one.name, *one.group);
+        EXPECT_TRUE(!looks_back || !one.array ||
+                    catalog.Find(one.array->id(), snapshot) == one.array);
+        return true;
+      });
   return kept;
 }
 
@@ -476,7 +481,8 @@ TEST(AnySnapshotOrMoment, ShowsItsVersionThroughAnyRevertsAndPurges) {
       reverts += record.change().edits(0).history().has_revert() ? 1 : 0;
       ExpectSound(log.state());
       for (const auto& [name, snapshot] : now.snapshots)
-        EXPECT_EQ(Kept(now, *snapshot, true), Kept(*catalogs.at(snapshot->version), *snapshot, false));
+        EXPECT_EQ(Kept(now, *snapshot, true),
+                  Kept(*catalogs.at(snapshot->version), *snapshot, false));
     }
   }
   EXPECT_GT(reverts, 100);
