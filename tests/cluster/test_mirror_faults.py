@@ -29,7 +29,10 @@ def test_a_reader_of_one_group_misses_no_overwrite_across_a_restart(cluster, tmp
     np.testing.assert_equal(of_copy(copy), of_source(run))
 
 
-@pytest.mark.parametrize("undoing", ["recover", "put back"])
+UNSEEN = pytest.mark.xfail(strict=True, reason="no node is left that started before its version")
+
+
+@pytest.mark.parametrize("undoing", ["recover", "put back", pytest.param("restart", marks=UNSEEN)])
 def test_a_mirror_is_set_back_only_on_request(cluster, tmp_path, undoing):
     new_run(db := cluster.connect(), "run", 0)
     db.flush()
@@ -48,6 +51,10 @@ def test_a_mirror_is_set_back_only_on_request(cluster, tmp_path, undoing):
     run = cluster.connect()["run"]
     for count in range(300):  # So that the log passes the version that the mirror knows.
         run.attrs["count"] = count
+    if undoing == "restart":
+        cluster.down()
+        cluster.up()
+        run = cluster.connect()["run"]
     with watched(kill_at=0), pytest.raises(ValueError, match="recovered or put back"):
         upwell.mirror_files(run, copy)
     upwell.mirror_files(run, copy, recheck=True)

@@ -380,13 +380,16 @@ def test_an_overwrite_among_many_pieces_of_an_unfinished_step_has_a_moment(store
     assert store.history(name)
 
 
-@pytest.mark.xfail(strict=True, raises=(upwell.NotFound, AssertionError), reason="it goes by name")
-def test_a_renamed_array_is_opened_as_it_was_by_its_new_name(store, name):
+def test_a_renamed_array_is_opened_as_it_was_only_by_its_old_name(store, name):
     store.create_array(f"{name}/old", 1, "int8")[0] = 1
     then = time.time()
     store[f"{name}/old"][0] = 2
     store.rename(f"{name}/old", f"{name}/new")
-    assert store.open(f"{name}/new", at=then)[0] == 1
+    for value in 3, 4:
+        with pytest.raises(upwell.NotFound, match=f"it was '{name}/old'"):
+            store.open(f"{name}/new", at=then)
+        store[f"{name}/new"][0] = value
+    assert store.open(f"{name}/old", at=then)[0] == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is no deed")

@@ -69,6 +69,22 @@ Result<pb::HistoryResponse> ListHistory(const LogState& state, const std::string
   return response;
 }
 
+// What happened to it before it got the name is under another.
+Status CheckNotRenamedInto(const Catalog& catalog, const std::string& name, const Rights& rights,
+                           std::int64_t since_us, Version before) {
+  for (const auto& [key, moment] : catalog.moments()) {
+    if (moment->time_us < since_us || moment->version >= before) continue;
+    for (const pb::Deed& deed : moment->moment->deeds()) {
+      if (deed.new_name().empty() || !IsWithin(name, deed.new_name())) continue;
+      return Error(
+          Code::kNotFound, "'{}' got its name only at {}{}", deed.new_name(),
+          InUtc(moment->time_us),
+          rights.MaySee(deed.name()) ? fmt::format("; before that it was '{}'", deed.name()) : "");
+    }
+  }
+  return {};
+}
+
 Result<pb::HistoryResponse> FirstMomentSince(const LogState& state, const std::string& name,
                                              const Rights& rights, std::int64_t time_us) {
   const std::vector<MomentPtr> moments = MomentsOf(*state.catalog, name);
@@ -79,6 +95,8 @@ Result<pb::HistoryResponse> FirstMomentSince(const LogState& state, const std::s
     return Error(Code::kNotFound, "the history of '{}' reaches back only to {}", name,
                  InUtc(from_us));
   }
+  UPWELL_TRY(CheckNotRenamedInto(*state.catalog, name, rights, time_us,
+                                 first != moments.end() ? (*first)->version : kLatest));
   pb::HistoryResponse response;
   if (first != moments.end()) DescribeMoment(**first, name, rights, *response.add_moments());
   return response;
