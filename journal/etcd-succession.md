@@ -13,7 +13,8 @@ setting did, so [the same code](bug-etcd-restart-wipes-a-sound-member.md) lets t
 1. Beside each member stays a small process. It reports a member that has not run for 30 s while the nodes went on appending.
 2. A machine that stands by sees that a majority reports it, and that all running members agree. It asks them to call it back on both ports. Then it changes the roster by compare-and-swap, so only one wins.
 3. It waits until a majority has the new roster on disk. Otherwise two members that were replaced, and one old disk, could meet after a power cut under an old roster and take themselves for all.
-4. It joins as a learner, is promoted, and only then removes the old member. If it dies on the way, its place is reported in turn.
+4. It joins as a learner, is promoted, and only then removes the old member. If it dies on the way, its place is reported in turn, but a minute later than a member's.
+   It answers nobody until it has been added, and on a busy machine two successors once took a place from each other in that time. Catching up may take any time.
 
 Until the successor reports, the old member may be needed for a quorum. So if it returns and is needed, it **stands in**: it runs on its original data where no node can reach it. Members that wait count it in its successor's place, but only if
 they are no majority otherwise, since it may have been removed. They still need the [usual proof](bug-two-etcd-members-wait.md). A successor marks its directory before it is promoted. With that mark it starts without first asking for a write, which may need its vote.
@@ -71,6 +72,6 @@ A member that answers on its port but does no work, as with a disk that hangs, i
 etcd has one voter more, and stops while both are down. The other order has a like moment, in which no other member may fail, and etcd cannot swap two in one step.
 A member that stands in joins those that run with no proof about its own disk. If that went back by a snapshot within the same replacement, only the nodes' checks catch it.
 It takes its place back from a successor that died without being called back, since it has the port in use.
-Nothing spreads the members over the racks again. The number of places cannot change.
+Nothing spreads the members over the racks again, and `status` does not say when two share one. The number of places cannot change.
 
 **Tests.** `tests/unit/etcd/succession_test.cpp`, `tests/unit/host/member_certificate_test.cpp` and `tests/cluster/test_etcd_succession.py`.

@@ -9,6 +9,8 @@
 namespace upwell {
 namespace {
 
+constexpr Duration kTimeToJoin = 1min;
+
 bool Misses(const EtcdView& view, int reporter, int place) {
   return reporter != place && view.HasReport(reporter) &&
          std::ranges::count(view.reports[reporter].missing(), view.roster.members[place]) > 0;
@@ -49,15 +51,18 @@ std::optional<int> PlaceOf(const Candidate& own, const EtcdRoster& roster) {
 
 std::vector<std::string> Absences::Note(const EtcdView& view, const std::vector<MemberStatus>& roll,
                                         MonotonicTime now) {
+  if (settled_.empty()) settled_ = view.roster.members;
   const auto before = std::exchange(absences_, {});
   std::vector<std::string> dead;
   for (std::size_t place = 0; place < roll.size(); ++place) {
-    if (roll[place].state == MemberStatus::State::kRunning) continue;
     const std::string& address = view.roster.members[place];
+    if (settled_[place] != address) settled_[place] = view.HasReport(place) ? address : "";
+    if (roll[place].state == MemberStatus::State::kRunning) continue;
+    const Duration patience = settled_[place].empty() ? patience_ + kTimeToJoin : patience_;
     const auto known = before.find(address);
     const Absence& absence = absences_[address] =
         known == before.end() ? Absence{now, view.head} : known->second;
-    if (now >= absence.since + patience_ && view.head > absence.head) dead.push_back(address);
+    if (now >= absence.since + patience && view.head > absence.head) dead.push_back(address);
   }
   return dead;
 }

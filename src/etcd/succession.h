@@ -32,6 +32,7 @@ class Absences {
 
   // Gives those that have not run for that long, if the nodes have appended meanwhile. Nodes refuse
   // an etcd that was put back, whose absent member may be the only one with the newest log.
+  // A successor gets longer, since it answers nobody until etcd has added it.
   std::vector<std::string> Note(const EtcdView& view, const std::vector<MemberStatus>& roll,
                                 MonotonicTime now);
 
@@ -42,6 +43,8 @@ class Absences {
   };
 
   Duration patience_;
+  // In each place, the member that it first saw or that has reported since. Empty for a successor.
+  std::vector<std::string> settled_;
   std::map<std::string, Absence> absences_;  // By address.
 };
 

@@ -289,3 +289,25 @@ def test_three_of_five_machines_start_and_the_other_two_are_replaced(tmp_path):
         count_on(site, 2)
     finally:
         site.scrap()
+
+
+class Racked(Deployment):
+    def command(self, kind, machine):
+        rack = [f"--rack={'abca'[machine - 1]}"] if kind == "node" else []
+        return super().command(kind, machine) + rack
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status ignores the members' racks")
+def test_status_says_that_a_replacement_has_left_two_members_in_one_rack(tmp_path):
+    site = Racked(tmp_path, founders=range(1, 5))
+    site.etcd_flags = [SOON]
+    try:
+        site.found()
+        site.stop("etcd", 3)
+        site.start("etcd", 4)
+        await_marks(site, [4])
+        await_whole(site)
+        lines = site.run("reader", "status").stdout.splitlines()
+        assert any("etcd" in line and "rack" in line for line in lines)
+    finally:
+        site.scrap()

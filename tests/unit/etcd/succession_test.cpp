@@ -56,6 +56,23 @@ TEST_F(Succession, AMemberIsDeadOnceTheLogHasLongGoneOnWithoutIt) {
   EXPECT_EQ(dead_at(132s, "5", kAbsent), 1);
 }
 
+TEST_F(Succession, ASuccessorHasTimeToJoinAndAnyTimeToCatchUp) {
+  Absences absences(30s);
+  const auto dead_at = [&](Duration time, EtcdView view, MemberStatus::State third) {
+    view.head = std::to_string(1000 + time / 1s);
+    return absences.Note(view, {{kRunning}, {kRunning}, {third}}, MonotonicTime() + time).size();
+  };
+  EtcdView joining = ViewOf(changed_);
+  joining.reports[2].Clear();
+  EXPECT_EQ(dead_at(0s, ViewOf({0, three_}), kAbsent), 0);
+  EXPECT_EQ(dead_at(100s, joining, kAbsent), 0);
+  EXPECT_EQ(dead_at(189s, joining, kAbsent), 0);
+  EXPECT_EQ(dead_at(190s, joining, kAbsent), 1);
+  EXPECT_EQ(dead_at(900s, joining, kRunning), 0);
+  EXPECT_EQ(dead_at(901s, ViewOf(changed_), kAbsent), 0);
+  EXPECT_EQ(dead_at(931s, ViewOf(changed_), kAbsent), 1);
+}
+
 TEST_F(Succession, NoPlaceIsTakenUnlessAMajorityThatRunsMissesItsMember) {
   int taken = 0;
   for (unsigned all = 0; all < 1U << 15; ++all) {
