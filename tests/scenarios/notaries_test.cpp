@@ -402,10 +402,14 @@ TEST_F(Notaries, TheyDoNotSpeakForAStepThatIsBeingWritten) {
   scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
   const Box box{{2, 3}, {0, 1}, {0, 1}};
   TimeRead(box);
-  Fetch(box);
   const std::int64_t notes = scenario.Total("notes");
-  Write(box);
-  EXPECT_FALSE(IsThere());
+  // Its chunk is unwritten at first, which alone may make the guess wait.
+  for (int round = 0; round < 2; ++round) {
+    Open(ReadAhead::Kind::kDeclared);
+    Fetch(box);
+    Write(box);
+    EXPECT_FALSE(IsThere());
+  }
   EXPECT_EQ(scenario.Total("notes"), notes);
 }
 
