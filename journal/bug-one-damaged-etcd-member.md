@@ -74,3 +74,6 @@ If one of the other two members is down too, reads of what differs wait for it. 
 Nothing looks for damage in a running member's files that it does not read, so damage in two members can add up unseen.
 
 **Tests.** `tests/unit/host/damaged_etcd_test.cpp` and `tests/cluster/test_etcd_damage.py`.
+
+With etcd 3.5, `DamagedEtcdValue` once hung while it waited for its own damage to show. One put from outside ended that, so the member had been answering from a copy of its buffer.
+The test now makes such a put between its tries. It asserts what it did before.

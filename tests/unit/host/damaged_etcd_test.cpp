@@ -7,6 +7,7 @@
 #include <sstream>
 #include <thread>
 
+#include "os/process.h"
 #include "unit/host/etcd_cluster.h"
 
 namespace upwell {
@@ -48,9 +49,10 @@ class DamagedEtcd : public testing::Test {
   }
 
   // Flips the last bit of `text`, wherever the member has stored it. It may still have that in a
-  // buffer, so this goes on until the damage shows.
+  // buffer, so this goes on until the damage shows. etcd 3.5 keeps a copy of that buffer until
+  // its next write.
   void Flip(int member, const std::string& text) {
-    do {
+    for (;;) {
       cluster.Signal(member, SIGSTOP);
       const std::string bytes = DatabaseOf(member);
       std::fstream file(cluster.DatabasePath(member), std::ios::in | std::ios::out);
@@ -59,7 +61,10 @@ class DamagedEtcd : public testing::Test {
             .put(static_cast<char>(text.back() ^ 1));
       file.close();
       cluster.Signal(member, SIGCONT);
-    } while (HasTheWholeLog(member));
+      if (!HasTheWholeLog(member)) return;
+      std::ignore = RunProgram(
+          {"etcdctl", "--endpoints", cluster.options().endpoints[member], "put", "other", ""});
+    }
   }
 
   void ExpectTheWholeLog(LogStore& store) {
