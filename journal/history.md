@@ -51,6 +51,9 @@ Attached arrays still rely on a source that only grows, so they cannot go back t
 - A moment holds lost cells as any snapshot does, so writing them again no longer clears the loss by itself. Nodes could purge such an array unasked. But its other cells may be the only
   way back from a mistake, and the missing object may yet be restored.
 
+`BulkLoad.SlowsWithoutFailingForAnArchiveTwoSecondsAway` once took 568 simulated seconds with history, past its limit of 533, and we nearly turned history off there. Over four seeds, small writes took
+432 to 548 s with it and 463 to 511 without. So the time swings with the seed, the limit lies within that swing, and the test is unchanged.
+
 ## Found on the way
 
 Reading had not found them all. The simulator compares an array with a plain copy through random changes and reverts, and showed two wrong answers before any release:

@@ -88,7 +88,17 @@ reader and all whom it asks have then seen nothing happen.
 
 ## What it gained
 
-[Performance](../docs/performance.md) has the runs. The main job waits about a 30th of what it did on 0.4.0, and still three times the target. That is also more than
+These ran in turn at `318e8986`, on one virtual machine of 32 AMD EPYC cores. During seed 41 its host was busy, and its cores waited over 20 times as long to run.
+
+| Store | Stall share with seeds 41, 42 and 43, % | Median read, ms | Median step, ms | Busy cores |
+| --- | --- | --- | --- | --- |
+| **Upwell** | **1.43, 0.164, 0.160** | 0.44, 0.31, 0.31 | 431, 157, 176 | 10.6, 4.3, 4.3 |
+| 0.4.0 | 36, 4.2, 5.4 | 138, 11, 14 | 1,089, 177, 186 | 18.3, 7.1, 6.4 |
+| The peer, seed 41 | 1.73 | 4.3 | 3,280 | 6.5 |
+| Upwell as a named user, under a window and with an overwrite every 5 s, seed 42 | 0.157 | 0.27 | 226 | 4.9 |
+| Upwell while etcd's syncs take 100 ms, seed 43 | 0.158 | 0.31 | 1,075 | 4.5 |
+
+[Performance](../docs/performance.md) has later runs. Here the main job waits about a 30th of what it did on 0.4.0, and still three times the target. That is also more than
 0.3.0's 0.094% with leases, which was not taken in turn with it. The mean read takes 0.5 ms. Of that, 0.2 is the bare round trip, 0.1 is the rest of a usual read, and 0.2 is
 the few reads that go to the nodes. In one run on a busy host, jobs' first reads were 36% of the wait.
 
