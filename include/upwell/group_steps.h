@@ -16,6 +16,7 @@
 namespace upwell {
 
 class Cluster;
+class Publication;
 
 // What `GroupSteps::Append` adds.
 struct NewSteps {
@@ -48,25 +49,32 @@ class GroupSteps {
   std::vector<ArrayInfo> arrays() const;
   // The same arrays, one run at a time, outermost first. Only a run has one length.
   std::vector<GroupSteps> Runs() const;
+  // Only the arrays that lie in none of the group's members.
+  GroupSteps WithoutMembers() const;
   // The group or array. For one of `Runs`, the group that holds the dimension.
   const std::string& name() const { return name_; }
   // Of the shortest array.
   std::int64_t length() const;
   // The outermost one-dimensional array that is named after the dimension, or null.
   const ArrayInfo* coordinate() const;
+  // Those of its arrays that `LabelsOf` gives.
+  std::set<std::uint64_t> labels() const;
 
   // The steps that every array has published. Labels do not count, since a program often writes
-  // them once, ahead of its run, and then publishes only its fields. Nor do late arrays. A cycle
-  // has none while it lacks some of its members.
+  // them once, ahead of its run, and then publishes only its fields. Nor do late arrays. A group
+  // has none while a member has no variables, or while it is a cycle that lacks some members.
   std::vector<Range> published() const;
   // Those of them that no array has dropped.
   std::vector<Range> readable() const;
-  // The steps that any of those arrays has withdrawn.
+  std::vector<Range> dropped() const;  // By any array.
+  // The steps that an array has withdrawn, unless it is a label or late.
   std::vector<Range> withdrawn() const;
   std::optional<std::int64_t> latest() const;
   // An array that has yet to publish the step, or null.
   const ArrayInfo* Awaited(std::int64_t step) const;
-  bool lacks_members() const { return lacks_members_; }
+  // Says in plain words which members are lacking. Empty if none is.
+  const std::string& lack() const;
+  bool lacks_members() const { return !lack().empty(); }
 
   // Adds steps to every array, and gives their indices in the first run. docs/cycles.md has the
   // rules. It reads the labels, and sees the transaction's earlier appends. If the commit fails
@@ -93,13 +101,13 @@ class GroupSteps {
  private:
   friend class Cluster;
 
+  GroupSteps() = default;
+
   Result<Range> AppendToRun(const Cluster& cluster, const NewSteps& steps,
                             Transaction& transaction) const;
-  // The arrays that decide whether a step is published.
-  std::vector<const ArrayInfo*> Deciding() const;
-  // Whether it is late, in a run or member that has a variable which is not.
-  bool Follows(const ArrayInfo& array) const;
-  const std::string& RunOf(const ArrayInfo& array) const;
+  void AddIfCovered(const ArrayInfo& array);
+  // It has no arrays yet.
+  GroupSteps PartFor(const std::string& holder, Publication publication) const;
   Status CheckOrdersAll() const;
 
   std::string name_;
@@ -107,12 +115,9 @@ class GroupSteps {
   std::string dim_;
   std::vector<ArrayInfo> ordered_;  // By `dim_`.
   std::vector<ArrayInfo> others_;   // They have `dim_`, and are ordered by another.
-  std::set<std::uint64_t> labels_;
-  std::map<std::string, std::string> runs_;  // By group: the one that holds its dimension.
-  std::set<std::string> led_groups_;         // Those whose late arrays follow another.
+  std::shared_ptr<const Publication> publication_;
   Declarations declared_;
   std::string inferred_members_;  // A covered group whose members nobody has confirmed, if any.
-  bool lacks_members_ = false;
   bool dim_is_declared_ = true;
 };
 

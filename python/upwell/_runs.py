@@ -1,11 +1,15 @@
 """The runs of a tree, whoever has declared them, and which of their steps show."""
 
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
 from upwell import _native
 from upwell._catalog import Contents, parent_of
 from upwell._spec import dims_of
 from upwell.errors import InvalidArgument
 
 Withdrawn = dict[str, list[_native.Range]]  # By dimension.
+Spans = tuple[range, ...]  # Ascending, and none is empty.
 
 
 def runs_along(root: Contents, dim: str) -> dict[str, _native.GroupSteps]:
@@ -81,25 +85,88 @@ def only_dim(group: Contents, *, published: bool) -> str | None:
     return min(dims, default=None)
 
 
-def published_runs(root: Contents) -> dict[str, dict[str, _native.GroupSteps]]:
-    """The runs whose published steps each group shows, by relative path and dimension. Groups that
-    share a run, or are its members, get the same, or they would not open as a tree."""
+def _spans(runs: Iterable[_native.Range]) -> Spans:
+    return tuple(range(run.start, run.stop) for run in runs)
+
+
+def _up_to(stop: int) -> Spans:
+    return (range(stop),) if stop else ()
+
+
+def common_steps(one: Spans, other: Spans) -> Spans:
+    found, at, other_at = [], 0, 0
+    while at < len(one) and other_at < len(other):
+        a, b = one[at], other[other_at]
+        found.append(range(max(a.start, b.start), min(a.stop, b.stop)))
+        at, other_at = at + (a.stop <= b.stop), other_at + (b.stop <= a.stop)
+    return tuple(filter(None, found))
+
+
+def _without(steps: Spans, gaps: Spans) -> Spans:
+    edges = [0, *(edge for gap in gaps for edge in (gap.start, gap.stop)), 2**62]
+    return common_steps(steps, tuple(map(range, edges[::2], edges[1::2])))
+
+
+@dataclass(frozen=True)
+class ShownRun:
+    """The steps of one run that a reader shows."""
+
+    run: _native.GroupSteps
+    name: str  # Of the group that holds the dimension.
+    dim: str
+    length: int
+    labels: frozenset[int]
+    steps: Spans  # Those that are published, or else those that are not withdrawn.
+
+    @classmethod
+    def of(cls, run: _native.GroupSteps, *, published: bool) -> "ShownRun":
+        standing = _without(_up_to(run.length), _spans(run.withdrawn))
+        steps = _spans(run.published) if published else standing
+        return cls(run, run.name, run.dim, run.length, frozenset(run.labels), steps)
+
+    @property
+    def readable(self) -> Spans:
+        """Those of the steps that none of its arrays has dropped."""
+        return _without(self.steps, _spans(self.run.dropped))
+
+
+def _judged_dims(root: Contents, published: bool) -> dict[str, set[str]]:
     known: dict[str, str | None] = {}
     dims: dict[str, set[str]] = {}
     for path, group in root.walk():
         own, above = group.steps_dim(), known.get(parent_of(path))
         known[path] = own or above
-        dims[path] = ({own} if own else _ordering_dims(group, above)) | _restarted_dims(group)
-    found: dict[str, dict[str, _native.GroupSteps]] = {path: {} for path in dims}
-    for dim in {dim for own in dims.values() for dim in own}:
+        dims[path] = _restarted_dims(group)
+        if own or published:
+            dims[path] |= {own} if own else _ordering_dims(group, above)
+    return dims
+
+
+def shown_runs(root: Contents, *, published: bool) -> dict[str, dict[str, ShownRun]]:
+    """The runs of each group, by relative path and dimension. Each run is judged by its own steps,
+    and any other dimension shows whole. With `published`, a doubt about the dimension raises."""
+    dims = _judged_dims(root, published)
+    found: dict[str, dict[str, ShownRun]] = {path: {} for path in dims}
+    for dim in sorted({dim for own in dims.values() for dim in own}):
         runs = runs_along(root, dim)
-        judged = {run.name for path, run in runs.items() if dim in dims[path] and run.has_steps}
-        for path, group in root.walk():
-            if dim in found[path] or path not in runs or runs[path].name not in judged:
-                continue
-            found[path][dim] = runs[path]
-            if runs[path].name == group.name:  # Its members' times must line up with its own.
-                whole = _native.GroupSteps.along(group.listing(), dim)
-                for info in whole.arrays:
-                    found[parent_of(root.path_of(info))][dim] = whole
+        judged = {run.name: run for at, run in runs.items() if dim in dims[at] and run.has_steps}
+        shown = {name: ShownRun.of(run, published=published) for name, run in judged.items()}
+        for path, run in runs.items():
+            if run.name in shown:
+                found[path][dim] = shown[run.name]
     return found
+
+
+def shown_steps(info: _native.ArrayInfo, runs: Mapping[str, ShownRun]) -> list[Spans]:
+    """By axis, the indices at which an array shows its cells. `runs` are those of its group. A
+    label has no gaps up to its run's last step."""
+    spec, axes = info.spec, []
+    for dim, length in zip(spec.dims, spec.shape, strict=True):
+        steps = _up_to(length)
+        if (run := runs.get(dim)) and not spec.scalar:
+            end = run.steps[-1].stop if run.steps else 0
+            steps = common_steps(steps, _up_to(end) if info.id in run.labels else run.steps)
+        axes.append(steps)
+    stale = _without(_spans(info.withdrawn), _spans(info.rewritten)) if info.late else ()
+    axes[info.order_dim] = _without(_without(axes[info.order_dim], _spans(info.dropped)), stale)
+    return axes

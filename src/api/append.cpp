@@ -13,6 +13,7 @@
 #include "base/range_set.h"
 #include "base/status.h"
 #include "grid/labels.h"
+#include "log/publication.h"
 #include "log/step_rules.h"
 
 namespace upwell {
@@ -222,10 +223,38 @@ class AppendPlanner {
     return *last < first;
   }
 
-  // A dropped step never holds cells again. One that a window has dropped is taken all the same,
-  // since its cells would have expired, and so a restart keeps its indices. Nor is one passed over
-  // by an append of its own time, which would then be there twice, unless that label repeats
-  // already.
+  // How many of the given steps, from the first on, have times among those that the array's window
+  // has freed. Steps without times are known only by their indices, so they all may.
+  std::int64_t CountExpiredTimes(const SeriesArray& array) const {
+    if (coordinate_ == nullptr) return new_.count;
+    auto expired = coordinate_->stored | std::views::take(array.info->expired_steps) |
+                   std::views::filter(IsPresent);
+    const auto [least, most] = std::ranges::minmax_element(expired);
+    const auto has_expired = [&](const StepLabel& time) {
+      if (!std::holds_alternative<long double>(time))
+        return !IsPresent(time) || std::ranges::count(expired, time) > 0;
+      return least != expired.end() && *least <= time && time <= *most;
+    };
+    return std::ranges::find_if_not(coordinate_->given, has_expired) - coordinate_->given.begin();
+  }
+
+  // Among expired steps, a time goes where it keeps the labels in order. Any time that has not
+  // expired goes past them.
+  std::int64_t PlaceAmongExpired(const SeriesArray& array, std::int64_t start) const {
+    const std::int64_t stop = array.info->expired_steps;
+    if (coordinate_ == nullptr || start >= stop) return start;
+    const std::int64_t expired = CountExpiredTimes(array);
+    if (expired < new_.count) return std::max(start, stop - expired);
+    const std::vector<StepLabel>& stored = coordinate_->stored;
+    const StepLabel& first = coordinate_->given.front();
+    const bool rise = LabelAt(stored, 0) < LabelAt(stored, stop - 1);
+    while (rise && start + 1 < stop && LabelAt(stored, start + 1) < first) ++start;
+    return start;
+  }
+
+  // A dropped step never holds cells again. One that a window has dropped is taken all the same by
+  // a time that has expired, and so a restart keeps its indices. Nor is one passed over by an
+  // append of its own time, which would then be there twice, unless that label repeats already.
   std::int64_t PastDropped(std::int64_t start) const {
     const auto is_own = [&](std::int64_t step) {
       return KeepsLabel(step, start) &&
@@ -234,6 +263,7 @@ class AppendPlanner {
     };
     for (std::int64_t tried = -1; std::exchange(tried, start) != start;) {
       for (const SeriesArray& array : arrays_) {
+        if (start >= next_) start = PlaceAmongExpired(array, start);
         for (const auto& [from, to] : array.dropped.runs()) {
           if (to > array.info->expired_steps && from < start + new_.count && to > start &&
               !is_own(std::max(from, start)))
@@ -244,11 +274,13 @@ class AppendPlanner {
     return start;
   }
 
-  // Cells are left out only where the window would have freed them.
+  // Cells are left out only where the window has freed their time.
   Status CheckDropped(const SeriesArray& array, const Range& steps) const {
-    if (!array.decides || coordinate_ == nullptr) return {};
-    for (std::int64_t step = std::max(steps.start, array.info->expired_steps);
-         step < std::min(steps.stop, length_); ++step) {
+    if (!array.decides || coordinate_ == nullptr || !array.dropped.Touches(steps)) return {};
+    const std::int64_t expired =
+        std::min(array.info->expired_steps, steps.start + CountExpiredTimes(array));
+    for (std::int64_t step = std::max(steps.start, expired); step < std::min(steps.stop, length_);
+         ++step) {
       if (!Holds(array.dropped, step)) continue;
       return Error(Code::kDropped,
                    "the step of '{}' with the label {} was dropped, and cannot hold cells again; "
@@ -455,7 +487,6 @@ Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,
 
 Result<Range> GroupSteps::AppendToRun(const Cluster& cluster, const NewSteps& steps,
                                       Transaction& transaction) const {
-  const std::vector<const ArrayInfo*> deciding = Deciding();
   std::vector<SeriesArray> arrays;
   std::vector<std::string> lacking;
   std::size_t given = 0;
@@ -463,8 +494,8 @@ Result<Range> GroupSteps::AppendToRun(const Cluster& cluster, const NewSteps& st
   for (const auto* infos : {&ordered_, &others_}) {
     for (const ArrayInfo& info : *infos) {
       SeriesArray& array = arrays.emplace_back(info, dim_, transaction);
-      array.decides = std::ranges::binary_search(deciding, &info, std::less());
-      array.follows = Follows(info);
+      array.decides = publication_->Decides(info.id);
+      array.follows = publication_->Follows(info.id);
       const auto cells = steps.cells.find(info.id);
       if (cells == steps.cells.end()) {
         if (!array.follows) lacking.push_back(info.spec.name);

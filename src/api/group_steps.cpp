@@ -11,14 +11,11 @@
 #include "grid/reference.h"
 #include "log/catalog_rules.h"
 #include "log/cover.h"
+#include "log/publication.h"
 #include "upwell/upwell.h"
 
 namespace upwell {
 namespace {
-
-bool Has(const ArrayInfo& array, const std::string& dim) {
-  return !array.spec.scalar && std::ranges::count(array.spec.dims, dim) > 0;
-}
 
 std::int64_t LengthOf(const ArrayInfo& array, const std::string& dim) {
   return array.spec.shape[std::ranges::find(array.spec.dims, dim) - array.spec.dims.begin()];
@@ -110,43 +107,24 @@ GroupSteps GroupSteps::Along(const Listing& listing, const std::string& dim) {
     steps.reference_ = Reference{group, id != listing.group_ids.end() ? id->second : 0}.Text();
     steps.declared_ = DeclarationsIn(listing.groups.at(group));
   }
-  const ListingTree tree(listing);
-  Cover cover(tree);
-  steps.labels_ = LabelsOf(listing, dim);
-  std::map<std::string, std::set<std::string>> coverers;
-  std::map<std::string, bool> leading;
-  std::set<std::string> with_steps;  // The groups that cover a variable.
-  std::set<std::string> involved;    // Those that cover one of this group's.
-  for (const ArrayInfo& array : listing.arrays) {
-    if (!Has(array, dim)) continue;
-    const std::string parent = ParentOf(array.spec.name);
-    const auto [own, is_new] = coverers.try_emplace(parent);
-    if (is_new) own->second = cover.CoverersOf(parent, dim);
-    const bool is_variable = array.spec.order == dim && !steps.labels_.contains(array.id);
-    if (is_variable) with_steps.insert(own->second.begin(), own->second.end());
-    if (!group.empty() && !own->second.contains(group)) continue;
-    if (is_new) steps.runs_[parent] = tree.RunOf(parent, dim);
-    leading.try_emplace(parent);
-    (array.spec.order == dim ? steps.ordered_ : steps.others_).push_back(array);
-    if (!is_variable) continue;
-    involved.insert(own->second.begin(), own->second.end());
-    leading[parent] |= !array.late;
-  }
-  steps.led_groups_ = cover.LedGroups(leading, dim);
-  const auto has_steps = [&](const std::string& member) { return with_steps.contains(member); };
-  for (const auto& [name, attributes] : listing.groups) {
-    if (name != group && !involved.contains(name)) continue;
-    const Declarations declared = DeclarationsIn(attributes);
-    if (declared.members_are_inferred && steps.inferred_members_.empty())
-      steps.inferred_members_ = name;
-    if (std::ranges::count_if(cover.CycleMembersOf(name), has_steps) < declared.cycle_member_count)
-      steps.lacks_members_ = true;
-  }
+  steps.publication_ = std::make_shared<Publication>(Publication::Of(listing, group, dim));
+  steps.inferred_members_ = steps.publication_->inferred_members();
+  for (const ArrayInfo& array : listing.arrays) steps.AddIfCovered(array);
   return steps;
 }
 
-const std::string& GroupSteps::RunOf(const ArrayInfo& array) const {
-  return runs_.at(ParentOf(array.spec.name));
+void GroupSteps::AddIfCovered(const ArrayInfo& array) {
+  if (publication_->Covers(array.id))
+    (array.spec.order == dim_ ? ordered_ : others_).push_back(array);
+}
+
+GroupSteps GroupSteps::PartFor(const std::string& holder, Publication publication) const {
+  GroupSteps part;
+  part.name_ = reference_.empty() ? name_ : holder;
+  part.reference_ = reference_.empty() || holder == name_ ? reference_ : holder;
+  part.dim_ = dim_;
+  part.publication_ = std::make_shared<Publication>(std::move(publication));
+  return part;
 }
 
 std::vector<ArrayInfo> GroupSteps::arrays() const {
@@ -157,23 +135,24 @@ std::vector<ArrayInfo> GroupSteps::arrays() const {
 
 std::vector<GroupSteps> GroupSteps::Runs() const {
   std::map<std::string, GroupSteps> by_holder;
-  for (const auto arrays : {&GroupSteps::ordered_, &GroupSteps::others_}) {
-    for (const ArrayInfo& array : this->*arrays) {
-      const std::string& holder = RunOf(array);
-      GroupSteps& run = by_holder[holder];
-      run.name_ = reference_.empty() ? name_ : holder;
-      run.reference_ = reference_.empty() || holder == name_ ? reference_ : holder;
-      run.dim_ = dim_;
-      (run.*arrays).push_back(array);
-      run.runs_[ParentOf(array.spec.name)] = holder;
-      if (labels_.contains(array.id)) run.labels_.insert(array.id);
-      if (Follows(array)) run.led_groups_.insert(ParentOf(array.spec.name));
-    }
+  for (auto& [holder, run] : publication_->ByRun())
+    by_holder.emplace(holder, PartFor(holder, std::move(run)));
+  for (const auto* arrays : {&ordered_, &others_}) {
+    for (const ArrayInfo& array : *arrays)
+      by_holder.at(publication_->RunOf(array.id)).AddIfCovered(array);
   }
   std::vector<GroupSteps> runs;
   runs.reserve(by_holder.size());
   for (auto& [holder, run] : by_holder) runs.push_back(std::move(run));
   return runs;
+}
+
+GroupSteps GroupSteps::WithoutMembers() const {
+  GroupSteps own = PartFor(name_, publication_->WithoutMembers());
+  for (const auto* arrays : {&ordered_, &others_}) {
+    for (const ArrayInfo& array : *arrays) own.AddIfCovered(array);
+  }
+  return own;
 }
 
 std::int64_t GroupSteps::length() const {
@@ -193,40 +172,40 @@ const ArrayInfo* GroupSteps::coordinate() const {
   return outermost;
 }
 
-std::vector<const ArrayInfo*> GroupSteps::Deciding() const {
-  const auto is_label = [this](const ArrayInfo& array) { return labels_.contains(array.id); };
-  const bool only_labels = std::ranges::all_of(ordered_, is_label);
-  std::vector<const ArrayInfo*> deciding;
-  for (const ArrayInfo& array : ordered_) {
-    if (only_labels || (!is_label(array) && !Follows(array))) deciding.push_back(&array);
+std::set<std::uint64_t> GroupSteps::labels() const {
+  std::set<std::uint64_t> labels;
+  for (const auto* arrays : {&ordered_, &others_}) {
+    for (const ArrayInfo& array : *arrays) {
+      if (publication_->IsLabel(array.id)) labels.insert(array.id);
+    }
   }
-  return deciding;
-}
-
-bool GroupSteps::Follows(const ArrayInfo& array) const {
-  return array.late && led_groups_.contains(ParentOf(array.spec.name));
+  return labels;
 }
 
 std::vector<Range> GroupSteps::withdrawn() const {
   RangeSet steps;
-  for (const ArrayInfo* array : Deciding()) {
-    for (const Range& run : array->withdrawn) steps.Add(run.start, run.stop);
+  for (const ArrayInfo& array : ordered_) {
+    if (!publication_->Decides(array.id)) continue;
+    for (const Range& run : array.withdrawn) steps.Add(run.start, run.stop);
   }
   return steps.Ranges();
 }
 
-std::vector<Range> GroupSteps::published() const {
-  RangeSet common;
-  if (!lacks_members_) common.Add(0, kMaxExtent);
-  for (const ArrayInfo* array : Deciding()) common.Intersect(RangeSet::Of(array->published));
-  return common.Ranges();
+std::vector<Range> GroupSteps::published() const { return publication_->steps().Ranges(); }
+
+const std::string& GroupSteps::lack() const { return publication_->lack(); }
+
+std::vector<Range> GroupSteps::dropped() const {
+  RangeSet steps;
+  for (const ArrayInfo& array : ordered_) {
+    for (const Range& run : array.dropped) steps.Add(run.start, run.stop);
+  }
+  return steps.Ranges();
 }
 
 std::vector<Range> GroupSteps::readable() const {
-  RangeSet kept = RangeSet::Of(published());
-  for (const ArrayInfo& array : ordered_) {
-    for (const Range& run : array.dropped) kept.Remove(run.start, run.stop);
-  }
+  RangeSet kept = publication_->steps();
+  for (const Range& run : dropped()) kept.Remove(run.start, run.stop);
   return kept.Ranges();
 }
 
@@ -237,8 +216,9 @@ std::optional<std::int64_t> GroupSteps::latest() const {
 
 const ArrayInfo* GroupSteps::Awaited(std::int64_t step) const {
   const auto has_step = [step](const Range& run) { return run.start <= step && step < run.stop; };
-  for (const ArrayInfo* array : Deciding()) {
-    if (std::ranges::none_of(array->published, has_step)) return array;
+  for (const ArrayInfo& array : ordered_) {
+    if (publication_->Decides(array.id) && std::ranges::none_of(array.published, has_step))
+      return &array;
   }
   return nullptr;
 }
@@ -257,7 +237,8 @@ void GroupSteps::Grow(std::int64_t length, Transaction& transaction) const {
 
 void GroupSteps::Publish(std::int64_t step, Transaction& transaction) const {
   for (const ArrayInfo& array : ordered_) {
-    transaction.edits.emplace_back(edit::Publish{array.id, step, 1, Follows(array)});
+    transaction.edits.emplace_back(
+        edit::Publish{array.id, step, 1, publication_->Follows(array.id)});
   }
 }
 
@@ -270,8 +251,9 @@ void GroupSteps::Unpublish(std::int64_t step, Transaction& transaction) const {
 std::map<std::string, std::vector<const ArrayInfo*>> GroupSteps::Series() const {
   std::map<std::string, std::vector<const ArrayInfo*>> series;
   for (const ArrayInfo& array : ordered_) {
-    if (!labels_.contains(array.id))
-      series[reference_.empty() ? array.spec.name : RunOf(array)].push_back(&array);
+    if (!publication_->IsLabel(array.id))
+      series[reference_.empty() ? array.spec.name : publication_->RunOf(array.id)].push_back(
+          &array);
   }
   return series;
 }
@@ -293,7 +275,7 @@ Status GroupSteps::CheckUnambiguous() const {
 
 Status GroupSteps::CheckOrdersAll() const {
   for (const ArrayInfo& array : others_) {
-    if (labels_.contains(array.id)) continue;
+    if (publication_->IsLabel(array.id)) continue;
     return Error(Code::kInvalidArgument,
                  "'{}' drops steps along its ordering dimension '{}', not along '{}'",
                  array.spec.name, array.spec.order, dim_);
@@ -325,7 +307,7 @@ Status GroupSteps::Retain(std::int64_t steps, Transaction& transaction) const {
     return {};
   }
   for (const ArrayInfo& array : ordered_) {
-    if (steps == 0 || !labels_.contains(array.id))
+    if (steps == 0 || !publication_->IsLabel(array.id))
       transaction.edits.emplace_back(edit::Retain{array.id, steps});
   }
   return {};

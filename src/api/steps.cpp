@@ -22,8 +22,9 @@ Task<Status> AwaitGroupStep(Client& client, const std::string& group, const std:
     const ArrayInfo* awaited = steps.ok() ? steps->Awaited(step) : nullptr;
     if (steps.ok() && awaited == nullptr && !steps->lacks_members()) co_return Status();
     if (Now() >= until) {
+      const std::string why = steps.ok() ? steps->lack() : steps.status().message();
       co_return Error(Code::kTimedOut, "step {} of '{}' is not published yet{}", step, listing.name,
-                      steps.ok() ? "" : ": " + steps.status().message());
+                      why.empty() ? "" : ": " + why);
     }
     if (awaited == nullptr) {
       co_await SleepUntil(std::min(until, Now() + kEmptyGroupPoll));

@@ -76,15 +76,23 @@ bool HoldsTimes(const ArraySpec& spec) {
          TextOf(spec.attributes, "units").find(" since ") != std::string::npos;
 }
 
+std::set<std::string> AllLabels(const DatasetSpec& dataset) {
+  auto labels =
+      LabelFinder(dataset).NamedAs({"bounds", "climatology", "coordinates", "grid_mapping"});
+  for (const ArraySpec& spec : dataset.arrays) {
+    if (LiesAlong(spec, LastPartOf(spec.name))) labels.insert(spec.name);
+  }
+  return labels;
+}
+
 std::map<std::string, std::vector<std::string>> LabelledArrays(const DatasetSpec& dataset) {
   const LabelFinder finder(dataset);
   const auto bounds = finder.NamedAs({"bounds", "climatology"});
-  const auto coordinates = finder.NamedAs({"coordinates", "grid_mapping"});
+  const std::set<std::string> all = AllLabels(dataset);
   std::map<std::string, std::vector<std::string>> labelled;
   std::map<std::string, std::vector<const ArraySpec*>> labels_in;
   for (const ArraySpec& spec : dataset.arrays) {
-    if (bounds.contains(spec.name) || coordinates.contains(spec.name) ||
-        LiesAlong(spec, LastPartOf(spec.name))) {
+    if (all.contains(spec.name)) {
       labelled[spec.name];
       labels_in[GroupOf(spec.name)].push_back(&spec);
     }

@@ -16,10 +16,12 @@ struct DatasetSpec {
   std::map<std::string, Attributes> groups = {};
 };
 
-// Every label, with the arrays that it labels. A label is named after one of its dimensions, or an
-// attribute names it as a coordinate, as bounds or as a grid mapping. It labels the arrays that
-// have its dimensions, in its own group and in those below that have nothing else of its name. A
-// scalar labels no other label.
+// A label is named after one of its dimensions, or an attribute names it as a coordinate, as bounds
+// or as a grid mapping.
+std::set<std::string> AllLabels(const DatasetSpec& dataset);
+
+// Each of those, with the arrays that it labels: those that have its dimensions, in its own group
+// and in the groups below that have nothing else of its name. A scalar labels no other label.
 std::map<std::string, std::vector<std::string>> LabelledArrays(const DatasetSpec& dataset);
 
 // The labels without which steps along `dim` would have no dates: its coordinate, times along it,

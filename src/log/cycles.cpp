@@ -5,17 +5,16 @@
 
 #include "base/limits.h"
 #include "base/status.h"
-#include "grid/labels.h"
 #include "log/catalog_rules.h"
 #include "log/cover.h"
 #include "log/declarations.h"
+#include "log/kept.h"
+#include "log/level5/finishing.h"
 #include "log/name_patterns.h"
-#include "log/step_rules.h"
+#include "log/publication.h"
 
 namespace upwell {
 namespace {
-
-using Variables = std::vector<std::shared_ptr<const ArrayEntry>>;
 
 // The values of `kFinishedKey`.
 const std::string kFinishedByCall = "by a call";
@@ -37,25 +36,8 @@ std::string FinishOf(const Catalog& catalog, const std::string& cycle) {
   return (*group)->contains(kFinishedKey) ? (*group)->at(kFinishedKey) : "";
 }
 
-// An empty value erases it.
-Status MarkCycle(CatalogDraft& draft, const std::string& cycle, const std::string& key,
-                 const std::string& value) {
-  const ArrayId* array = draft.now().names.Get(cycle);
-  if (array == nullptr) {
-    draft.SetInGroup(cycle, key, value.empty() ? std::nullopt : std::optional(value));
-    return {};
-  }
-  return draft.Revise(Raw(*array), [&](ArrayEntry& entry) {
-    Attributes attributes = entry.attributes.Unpack();
-    attributes.erase(key);
-    if (!value.empty()) attributes[key] = value;
-    entry.attributes = PackedAttributes(attributes);
-    return Status();
-  });
-}
-
 Status SetFinish(CatalogDraft& draft, const std::string& cycle, const std::string& finish) {
-  return MarkCycle(draft, cycle, kFinishedKey, finish);
+  return SetMark(draft, cycle, kFinishedKey, finish);
 }
 
 // The rule by which the name is a cycle, if it is one.
@@ -76,79 +58,41 @@ std::vector<std::string> ChildrenOf(const Catalog& catalog, const std::string& g
   return children;
 }
 
-// The arrays of the group that `GroupSteps::published` would go by.
-Variables VariablesIn(const Catalog& catalog, const std::string& group, const std::string& dim) {
-  const std::set<std::string> labels = StepLabels(DatasetIn(catalog, group), dim);
-  Variables variables;
-  catalog.ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
-    if (entry.array && IsVariableOfGroup(*entry.array) && entry.array->spec.order == dim &&
-        !labels.contains(entry.name)) {
-      variables.push_back(entry.array);
-    }
-    return true;
-  });
-  return variables;
-}
-
-// By the group whose calls cover them. "" has those of the cycle's own run.
-std::map<std::string, Variables> DecidingVariables(const Catalog& catalog, const std::string& cycle,
-                                                   Cover& cover) {
-  const CatalogTree tree(catalog);
-  const std::string dim = cover.StepsDimOf(cycle);
-  std::vector<std::string> groups = tree.GroupsBelow(cycle);
-  groups.push_back(cycle);
-  std::map<std::string, Variables> variables;
-  std::map<std::string, bool> leading;
-  for (const std::string& group : groups) {
-    if (!cover.CoverersOf(group, dim).contains(cycle)) continue;
-    variables[group] = VariablesIn(catalog, group, dim);
-    leading[group] =
-        std::ranges::any_of(variables[group], [](const auto& one) { return !one->steps.late; });
-  }
-  const std::set<std::string> led = cover.LedGroups(leading, dim);
-  std::map<std::string, Variables> deciding;
-  for (auto& [group, own] : variables) {
-    const std::string run = tree.RunOf(group, dim);
-    if (led.contains(group)) std::erase_if(own, [](const auto& one) { return one->steps.late; });
-    std::set<std::string> coverers = cover.CoverersOf(group, dim);
-    coverers.erase(cycle);
-    if (group == cycle || run == cycle) coverers.insert("");
-    for (const std::string& coverer : coverers)
-      std::ranges::copy(own, std::back_inserter(deciding[coverer]));
-  }
-  return deciding;
-}
-
 bool HasAllSteps(const Catalog& catalog, const std::string& cycle, const CycleRule& rule) {
   if (rule.steps == 0) return false;
-  const auto has_steps = [&rule](const Variables& variables) {
-    return PublishedByAll(variables).CountIn(0, kMaxExtent) >= rule.steps;
+  const auto are_all = [&](const RangeSet& steps) {
+    return steps.CountIn(0, kMaxExtent) >= rule.steps;
   };
   if (const ArrayId* array = catalog.names.Get(cycle))
-    return rule.count == 0 && has_steps({catalog.Find(*array)});
+    return rule.count == 0 && are_all(catalog.Find(*array)->published);
   const CatalogTree tree(catalog);
   Cover cover(tree);
   const std::vector<std::string> counted = cover.CycleMembersOf(cycle);
   // Each member's last step comes here, and only the last member's need read the labels.
   const auto may_be_done = [&](const std::string& member) {
     return !catalog.ForEachBelow(member, nullptr, std::nullopt, [&](const NamedEntry& entry) {
-      return !entry.array || !IsVariableOfGroup(*entry.array) || !has_steps({entry.array});
+      return !entry.array || !IsVariableOfGroup(*entry.array) || !are_all(entry.array->published);
     });
   };
   if (std::ranges::count_if(counted, may_be_done) < rule.count) return false;
-  std::map<std::string, Variables> deciding = DecidingVariables(catalog, cycle, cover);
-  // Coordinates may be stored ahead of the run.
-  std::erase_if(deciding, [&](const auto& one) { return AreAllLabels(catalog, one.second); });
-  const auto is_done = [&](const std::string& group) {
-    return deciding.contains(group) && has_steps(deciding.at(group));
-  };
-  if (deciding.contains("") ? !is_done("") : rule.count == 0) return false;
-  const auto holds_up = [&](const std::string& member) {
-    return !std::ranges::binary_search(counted, member) && deciding.contains(member) &&
-           !is_done(member);
-  };
-  return std::ranges::count_if(counted, is_done) >= rule.count &&
-         std::ranges::none_of(cover.MembersOf(cycle), holds_up);
+
+  const std::string dim = cover.StepsDimOf(cycle);
+  const Publication whole = Publication::Of(catalog, cycle, dim);
+  if (!whole.lack().empty()) return false;
+  const std::map<std::string, Publication> runs = whole.ByRun();
+  const auto own = runs.find(tree.RunOf(cycle, dim));
+  const bool has_run = own != runs.end() && own->second.has_variables();
+  if (has_run ? !are_all(own->second.steps()) : rule.count == 0) return false;
+  std::int64_t done = 0;
+  for (const std::string& name : cover.MembersOf(cycle)) {
+    const Publication member = Publication::Of(catalog, name, dim);
+    if (!member.has_variables()) continue;
+    const bool is_counted = std::ranges::binary_search(counted, name);
+    const bool is_done = are_all(member.steps());
+    if (!is_done && !is_counted) return false;
+    if (is_done && is_counted) ++done;
+  }
+  return done >= rule.count;
 }
 
 // Those for which the change may have settled whether they have all their steps. Most commits
@@ -258,11 +202,13 @@ std::set<std::string> GiveCyclesMembers(CatalogDraft& draft,
 Result<std::set<std::string>> NoteFinishedCycles(CatalogDraft& draft,
                                                  const std::set<std::string>& declaring,
                                                  const std::set<std::string>& regrouped) {
+  const auto has_all_steps =
+      draft.state().level >= Level::kRelease06 ? HasAllSteps : level5::HasAllSteps;
   std::set<std::string> groups;
   for (const auto& [cycle, rule] : CyclesToJudge(draft, declaring, regrouped)) {
     std::string finish = FinishOf(draft.now(), cycle);
     if (finish != kFinishedByCall) {
-      const std::string judged = HasAllSteps(draft.now(), cycle, rule) ? kFinishedBySteps : "";
+      const std::string judged = has_all_steps(draft.now(), cycle, rule) ? kFinishedBySteps : "";
       if (std::exchange(finish, judged) != judged) UPWELL_TRY(SetFinish(draft, cycle, judged));
     }
     // Cycles that move with their group have not been finished anew.
@@ -285,7 +231,7 @@ Status SpareRevertedCycles(CatalogDraft& draft, const std::string& name) {
   for (const std::string& cycle : names) {
     if (RuleOver(draft.now(), cycle) &&
         draft.now().groups.at(ParentOf(cycle))->contains(kRetainedCyclesKey)) {
-      UPWELL_TRY(MarkCycle(draft, cycle, kKeptKey, "true"));
+      UPWELL_TRY(SetMark(draft, cycle, kKeptKey, "true"));
     }
   }
   return {};

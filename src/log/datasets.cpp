@@ -8,6 +8,8 @@
 #include "log/cover.h"
 #include "log/cycles.h"
 #include "log/declarations.h"
+#include "log/kept.h"
+#include "log/level5/window_ends.h"
 #include "log/references.h"
 #include "log/runs.h"
 #include "log/windows.h"
@@ -52,6 +54,8 @@ Status DatasetEditor::Follow(const pb::Edit& edit, std::uint64_t created) {
     FollowAttributes(edit.set_attributes());
   } else if (edit.has_drop() && !edit.drop().is_declared()) {
     old_dropping_.insert(edit.drop().array());
+  } else if (edit.has_publish()) {
+    publishing_.insert(ArrayId{edit.publish().array()});
   } else if (edit.has_unpublish()) {
     return UnfinishCycles(draft_, draft_.now().Find(ArrayId{edit.unpublish().array()})->spec.name);
   } else if (edit.has_retain()) {
@@ -131,6 +135,9 @@ Status DatasetEditor::TakeOldRetention() {
     }
     UPWELL_TRY(draft_.Revise(id, [this](ArrayEntry& entry) {
       ShareNearestWindow(draft_.now(), entry);
+      // A call on the array alone, though it may repeat its group's number.
+      if (draft_.state().level >= Level::kRelease06 && old_windows_.empty())
+        entry.own_window = true;
       return Status();
     }));
   }
@@ -164,7 +171,11 @@ Result<Expiry> DatasetEditor::Settle(std::set<ArrayId> moved) {
   const std::set<std::string> declaring = NamesOf(with_cycles_);
   regrouped.merge(GiveCyclesMembers(draft_, declaring));
   regrouped.merge(NamesOf(with_members_));
-  for (const std::string& name : NamesOf(restored_)) UPWELL_TRY(KeepRestored(draft_, name));
+  UPWELL_TRY(CarryKeptMarks(draft_));
+  for (const std::string& name : NamesOf(restored_)) {
+    UPWELL_TRY(DateKeptMark(draft_, name));
+    UPWELL_TRY(KeepRestored(draft_, name));
+  }
   UPWELL_TRY(TakeOldRetention());
   UPWELL_TRY(CheckOldDrops());
   UPWELL_TRY(AssignWindows(draft_, NamesOf(with_window_), regrouped));
@@ -178,7 +189,13 @@ Result<Expiry> DatasetEditor::Settle(std::set<ArrayId> moved) {
       }
     }
   }
-  Expiry expiry{.first_kept = FirstKeptSteps(draft_.now(), moved)};
+  Expiry expiry;
+  if (draft_.state().level >= Level::kRelease06) {
+    moved.merge(publishing_);
+    expiry.first_kept = FirstKeptSteps(draft_.now(), moved);
+  } else {
+    expiry.first_kept = level5::FirstKeptSteps(draft_.now(), moved);
+  }
   expiring.insert(declaring.begin(), declaring.end());
   for (const std::string& group : expiring) {
     for (std::string& cycle : ExpiredCyclesOf(draft_.now(), group)) {

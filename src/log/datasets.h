@@ -44,7 +44,7 @@ class DatasetEditor {
 
   CatalogDraft& draft_;
   const Rights& rights_;
-  std::set<ArrayId> told_lateness_;
+  std::set<ArrayId> told_lateness_, publishing_;
   Ids with_members_, with_window_, with_cycles_, restored_;
   // A client of 0.4.0 sets the attributes itself, and names each array that is to have the window.
   // So does a restore.

@@ -23,7 +23,7 @@ inline const std::string kRetainedCyclesKey = "upwell:retained_cycles";
 inline const std::string kCycleMembersKey = "upwell:cycle_members";
 inline const std::string kFinishedKey = "upwell:finished";
 // Marks a group or an array that was restored. The commit that sets it expires nothing, and brings
-// nothing under a window.
+// nothing under a window. See log/kept.h.
 inline const std::string kKeptKey = "upwell:kept";
 
 // Marks a group that holds the dimension although it has no coordinate for it.

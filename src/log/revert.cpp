@@ -283,19 +283,7 @@ class Reverter {
     if (!catalog.groups.contains(name_)) UPWELL_TRY(SettleRuns(draft_, rights_));
     UPWELL_TRY(CheckLengths());
     UPWELL_TRY(CheckLabels());
-    WindowFinder windows(catalog);
-    for (const ArrayId id : reverted_.arrays) {
-      const auto array = catalog.Find(id);
-      // An outer window may have been lengthened since, and the old one must free nothing.
-      const std::string* owner = catalog.group_names().Get(array->window_group);
-      if (array->own_window || array->window_group == 0 || (owner != nullptr && IsCovered(*owner)))
-        continue;
-      UPWELL_TRY(draft_.Revise(Raw(id), [window = windows.For(*array)](ArrayEntry& entry) {
-        entry.retained_steps = window.steps;
-        entry.window_group = window.group;
-        return Status();
-      }));
-    }
+    UPWELL_TRY(RefitWindows(draft_, reverted_.arrays, std::bind_front(&Reverter::IsCovered, this)));
     return NoteFinishedCycles(draft_, {}, GiveCyclesMembers(draft_, {})).status();
   }
 

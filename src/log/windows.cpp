@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "base/status.h"
 #include "grid/labels.h"
 #include "log/catalog_rules.h"
 #include "log/declarations.h"
+#include "log/kept.h"
+#include "log/publication.h"
 #include "log/references.h"
 #include "log/step_rules.h"
 
@@ -34,6 +37,7 @@ class WindowAssigner {
     const std::string group = ParentOf(newcomer.spec.name);
     const auto former = draft_.before().Find(newcomer.id());
     const ArrayId* replaced = draft_.before().names.Get(newcomer.spec.name);
+    if (replaced != nullptr && ArrivesKept(draft_, newcomer.spec.name)) replaced = nullptr;
     if (replaced != nullptr && (group.empty() || draft_.KeepsGroup(group))) {
       const ArrayEntry& old = *draft_.before().Find(*replaced);
       // A client of 0.4.0 gives the copy that it makes elsewhere the number, but not the group.
@@ -62,9 +66,12 @@ class WindowAssigner {
   // Leaves it as it is unless another group, or none, now decides.
   Status Review(const ArrayEntry& array) {
     if (array.own_window && array.window_group == 0) return {};
-    const WindowFinder::Window window = finder_.For(array);
+    const WindowFinder::Window window = WindowFor(array);
     if (window.group == array.window_group) return {};
     if (array.own_window && !PathInWindow(draft_.now(), array).empty()) return {};
+    // A number of its own from a client of 0.4.0 ends where its group's window does.
+    if (array.own_window && draft_.state().level >= Level::kRelease06)
+      return Give(array, {array.retained_steps, window.steps > 0 ? window.group : 0}, /*own=*/true);
     return Give(array, window);
   }
 
@@ -72,7 +79,7 @@ class WindowAssigner {
   Status Renew(const ArrayEntry& array, std::uint64_t group, const Declarations& declared) {
     if (array.own_window) return {};
     if (declared.retained_steps != 0 && array.spec.order != declared.retained_dim) return {};
-    const WindowFinder::Window window = finder_.For(array);
+    const WindowFinder::Window window = WindowFor(array);
     return window.group == group || array.window_group == group ? Give(array, window)
                                                                 : Review(array);
   }
@@ -91,7 +98,20 @@ class WindowAssigner {
     return {};
   }
 
+  // Gives it what its group has declared by now, unless it has a window of its own.
+  Status Refit(const ArrayEntry& array) {
+    return array.own_window ? Review(array) : Give(array, WindowFor(array));
+  }
+
  private:
+  WindowFinder::Window WindowFor(const ArrayEntry& array) {
+    const WindowFinder::Window window = finder_.For(array);
+    const bool is_kept =
+        window.steps > 0 && draft_.state().level >= Level::kRelease06 &&
+        IsKeptFrom(draft_.now(), array, draft_.now().group_names().at(window.group));
+    return is_kept ? WindowFinder::Window{0, window.group} : window;
+  }
+
   Status Give(const ArrayEntry& array, WindowFinder::Window window, bool own = false) {
     if (array.retained_steps == window.steps && array.window_group == window.group &&
         array.own_window == own) {
@@ -116,57 +136,48 @@ void PassOnGroupWindows(CatalogDraft& draft) {
     const auto* now = draft.now().groups.Get(group);
     if (old != nullptr && now != nullptr && !draft.KeepsGroup(group) &&
         (*old)->contains(kSharedWindowKey) && !(*now)->contains(kSharedWindowKey) &&
-        !WindowGroupOf(draft.now(), group).empty()) {
+        !WindowGroupOf(draft.now(), group).empty() && !ArrivesKept(draft, group)) {
       draft.SetInGroup(group, kSharedWindowKey, (*old)->at(kSharedWindowKey));
     }
   }
 }
 
-// A variable that was added to a running forecast does not hold its window back, unless its run or
-// member has no other in that window.
-Arrays Deciding(const Catalog& catalog, Arrays arrays) {
-  const auto is_late = [](const auto& array) { return array->steps.late; };
-  if (std::ranges::none_of(arrays, is_late)) return arrays;
-  std::map<std::string, bool> groups;
-  for (const auto& array : arrays) groups[ParentOf(array->spec.name)] |= !is_late(array);
-  const CatalogTree tree(catalog);
-  const std::set<std::string> led = Cover(tree).LedGroups(groups, arrays.front()->spec.order);
-  std::erase_if(arrays, [&](const auto& array) {
-    return is_late(array) && led.contains(ParentOf(array->spec.name));
-  });
-  return arrays;
+// Whether the group's window may free the array's steps.
+bool SharesWindow(const ArrayEntry& array, std::uint64_t group, const std::string& dim) {
+  return array.retained_steps > 0 && array.window_group == group && array.spec.order == dim;
 }
 
-// Whether it is a cycle in which fewer members than were declared have variables along `dim`.
-bool LacksMembers(const Catalog& catalog, const std::string& group, const std::string& dim) {
-  const std::int64_t count = DeclarationsIn(*catalog.groups.at(group)).cycle_member_count;
-  if (count == 0) return false;
-  const CatalogTree tree(catalog);
-  Cover cover(tree);
-  WindowFinder finder(catalog);
-  const auto has_variables = [&](const std::string& member) {
-    return std::ranges::any_of(Below(catalog, member).arrays, [&](const auto& array) {
-      return array->spec.order == dim && !finder.IsLabel(*array) &&
-             cover.CoverersOf(ParentOf(array->spec.name), dim).contains(member);
-    });
-  };
-  return std::ranges::count_if(cover.CycleMembersOf(group), has_variables) < count;
+// Zero unless a window that ends with the newest of these steps frees more of the array.
+std::int64_t FirstKept(const ArrayEntry& array, const RangeSet& published) {
+  if (published.runs().empty()) return 0;
+  const std::int64_t first = std::min(published.runs().rbegin()->second - array.retained_steps,
+                                      array.spec.shape[array.layout->order_dim]);
+  return first > 0 && !array.dropped.Covers(0, first) ? first : 0;
 }
 
-void AddFirstKept(const Catalog& catalog, const Arrays& arrays, bool are_shared,
-                  std::map<ArrayId, std::int64_t>& first_kept) {
-  const RangeSet common = PublishedByAll(Deciding(catalog, arrays));
-  if (arrays.empty() || common.runs().empty()) return;
-  const std::int64_t end = common.runs().rbegin()->second;
-  const auto would_begin = [end](const auto& array) {
-    return array->dropped.runs().empty() && end > array->retained_steps;
-  };
-  // Coordinates that were stored ahead of the variables do not show how far the model has come.
-  if (are_shared && std::ranges::all_of(arrays, would_begin) && AreAllLabels(catalog, arrays))
+void MoveWindow(const Catalog& catalog, const std::string& group, const std::string& dim,
+                std::map<ArrayId, std::int64_t>& first_kept) {
+  const std::uint64_t id = GroupIdIn(*catalog.groups.at(group));
+  Arrays sharing = Below(catalog, group).arrays;
+  std::erase_if(sharing, [&](const auto& array) { return !SharesWindow(*array, id, dim); });
+  // Most publishes of an ensemble move nothing, which these arrays show without their labels. In a
+  // window from before level 5, they may also include some that the group does not cover.
+  RangeSet published = RangeSet::Of({{0, kMaxExtent}});
+  for (const auto& array : sharing) {
+    if (!array->steps.late) published.Intersect(array->published);
+  }
+  if (std::ranges::none_of(sharing,
+                           [&](const auto& one) { return FirstKept(*one, published) > 0; }))
     return;
-  for (const auto& array : arrays) {
-    const std::int64_t first = end - array->retained_steps;
-    if (first > 0 && !array->dropped.Covers(0, first)) first_kept[array->id()] = first;
+  const Publication publication = Publication::Of(catalog, group, dim);
+  const bool has_begun =
+      std::ranges::any_of(sharing, [](const auto& one) { return !one->dropped.runs().empty(); });
+  if ((!has_begun && !publication.has_variables()) || AwaitsMembers(catalog, group)) return;
+  published.Intersect(publication.steps());
+  for (const auto& array : sharing) {
+    const std::int64_t first = FirstKept(*array, published);
+    if (first > 0 && (array->own_window || !IsKeptFrom(catalog, *array, group)))
+      first_kept[array->id()] = first;
   }
 }
 
@@ -274,31 +285,50 @@ Status AssignWindows(CatalogDraft& draft, const std::set<std::string>& retaining
   return {};
 }
 
+Status RefitWindows(CatalogDraft& draft, const std::vector<ArrayId>& reverted,
+                    const std::function<bool(const std::string&)>& was_reverted) {
+  const Catalog& catalog = draft.now();
+  WindowAssigner assigner(draft);
+  for (const ArrayId id : reverted) {
+    const auto array = catalog.Find(id);
+    const std::string* owner = catalog.group_names().Get(array->window_group);
+    if (owner != nullptr && was_reverted(*owner)) continue;
+    if (array->own_window || array->window_group == 0) {
+      const std::string nearest = WindowGroupOf(catalog, array->spec.name);
+      if (draft.state().level < Level::kRelease06 || nearest.empty() || was_reverted(nearest))
+        continue;
+    }
+    UPWELL_TRY(assigner.Refit(*array));
+  }
+  return {};
+}
+
 std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,
                                                const std::set<ArrayId>& moved) {
   std::map<ArrayId, std::int64_t> first_kept;
-  std::set<std::pair<std::uint64_t, std::string>> seen;  // By group and dimension.
+  std::set<std::pair<std::string, std::string>> places, windows;  // Groups and dimensions.
   for (const ArrayId id : moved) {
     const auto array = catalog.Find(id);
-    if (!array || array->retained_steps == 0) continue;
-    const std::string* group = catalog.group_names().Get(array->window_group);
-    if (array->window_group == 0) {
-      AddFirstKept(catalog, {array}, /*are_shared=*/false, first_kept);
-    } else if (group != nullptr && seen.emplace(array->window_group, array->spec.order).second) {
-      Arrays sharing = Below(catalog, *group).arrays;
-      std::erase_if(sharing, [&](const auto& other) {
-        return other->retained_steps == 0 || other->window_group != array->window_group ||
-               other->spec.order != array->spec.order;
-      });
-      // Most publishes of an ensemble move nothing, and need not read its labels.
-      std::map<ArrayId, std::int64_t> moves;
-      AddFirstKept(catalog, sharing, /*are_shared=*/true, moves);
-      if (!moves.empty() && !AwaitsMembers(catalog, *group) &&
-          !LacksMembers(catalog, *group, array->spec.order)) {
-        first_kept.merge(moves);
-      }
+    if (!array) continue;
+    places.emplace(ParentOf(array->spec.name), array->spec.order);
+    if (array->retained_steps == 0) continue;
+    if (const std::string* group = catalog.group_names().Get(array->window_group))
+      windows.emplace(*group, array->spec.order);
+    if (const std::int64_t first = FirstKept(*array, array->published);
+        first > 0 && array->window_group == 0) {
+      first_kept[id] = first;
     }
   }
+  // An array with another window, or with none, may have been the last that a group awaited.
+  const CatalogTree tree(catalog);
+  Cover cover(tree);
+  for (const auto& [place, dim] : places) {
+    if (WindowGroupOf(catalog, place + "/").empty()) continue;
+    for (const std::string& group : cover.CoverersOf(place, dim)) {
+      if (catalog.groups.at(group)->contains(kSharedWindowKey)) windows.emplace(group, dim);
+    }
+  }
+  for (const auto& [group, dim] : windows) MoveWindow(catalog, group, dim, first_kept);
   return first_kept;
 }
 

@@ -1,6 +1,7 @@
 // From level 5 on: which arrays have a group's window, and which steps a window frees.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -52,11 +53,16 @@ Status KeepRestored(CatalogDraft& draft, const std::string& name);
 Status AssignWindows(CatalogDraft& draft, const std::set<std::string>& retaining,
                      const std::set<std::string>& regrouped);
 
+// Gives reverted arrays the windows that the groups above the revert have declared by now.
+Status RefitWindows(CatalogDraft& draft, const std::vector<ArrayId>& reverted,
+                    const std::function<bool(const std::string&)>& was_reverted);
+
 // A window whose members nobody has confirmed stands still while another run lies beside them,
 // since level 4 would have waited for that one too.
 bool AwaitsMembers(const Catalog& catalog, const std::string& group);
 
-// For each array that shares a window with one of `moved`, the first step that it keeps.
+// The first step that each array keeps, in the windows that wait for one of `moved`. A group's
+// window ends at the newest step of its `Publication`.
 std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,
                                                const std::set<ArrayId>& moved);
 

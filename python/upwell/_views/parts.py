@@ -81,16 +81,15 @@ class Part:
         if not along:
             return set(), None, []
         # Its members go at their own pace.
-        has_members = bool(self.group.groups) and declares_members(self.group)
-        listing = (replace(self.group, groups={}) if has_members else self.group).listing()
-        ids = _native.labels_of(listing, dim)
+        steps = _native.GroupSteps.along(self.group.listing(), dim).without_members
+        ids = steps.labels
         labels = {name for name, info in along.items() if info.id in ids}
         variables = sorted(along.keys() - labels, key=lambda name: (along[name].late, name))
         leaders = [name for name in variables if along[name].spec.order == dim]
         leaders += [dim] if variables and dim in along else []
         if not leaders:
             return labels, None, []
-        return labels, leaders[0], steps_in(_native.GroupSteps.along(listing, dim).published)
+        return labels, leaders[0], steps_in(steps.published)
 
     def find_steps(self, dim: str, known: dict[Any, Any]) -> None:
         """Most parts are alike, and share one answer through `known`."""

@@ -27,13 +27,14 @@ from upwell._catalog import Contents, join
 from upwell._cluster import URL_SCHEME, locate
 from upwell._fills import cf_attrs, has_time_units, with_bounds
 from upwell._group import Group
-from upwell._runs import published_runs
+from upwell._runs import ShownRun, shown_runs
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._views.parts import declares_members
 from upwell._xarray import accessor, foresight, hooks, viewing
 from upwell._xarray.cells import BlankedCells, KeptLabels, LazyCells, kept_labels
 from upwell._xarray.dates import as_dates
+from upwell._xarray.lining_up import lined_up, selection_of
 from upwell._xarray.restarts import MAX_IDLE_LABELS, RestartGuard, RestartGuards
 from upwell.errors import InvalidArgument, NotFound
 
@@ -106,17 +107,9 @@ def _dims(name: str, spec: _native.ArraySpec, sizes: dict[str, int]) -> list[str
     ]
 
 
-def _selection(run: _native.GroupSteps) -> Any:
-    spans = [slice(steps.start, steps.stop) for steps in run.readable] or [slice(0, 0)]
-    return spans[0] if len(spans) == 1 else np.r_[tuple(spans)]
-
-
-def _published(root: Contents) -> dict[str, dict[str, Any]]:
-    """For each group, selects the steps that are published and not dropped."""
-    return {
-        path: {dim: _selection(run) for dim, run in runs.items()}
-        for path, runs in published_runs(root).items()
-    }
+def _readable(runs: dict[str, ShownRun]) -> dict[str, Any]:
+    """Selects the steps that are published and not dropped."""
+    return {dim: selection_of(run.readable) for dim, run in runs.items()}
 
 
 def _read_indexes(session: Session, groups: list[Contents]) -> dict[int, NDArray[Any]]:
@@ -225,7 +218,9 @@ def _check_is_no_forecast(root: Contents, dataset: xr.Dataset) -> None:
         warnings.warn(advice, stacklevel=4)
 
 
-def _fetch(source: Any, options: dict[str, Any]) -> tuple[Session, Contents, dict[str, Any]]:
+def _fetch(
+    source: Any, options: dict[str, Any]
+) -> tuple[Session, Contents, dict[str, dict[str, ShownRun]]]:
     """Takes Upwell's own options out of `options`. Also gives the steps to show of each group."""
     for option in ("view", *viewing.CHOICES):
         if options.pop(option, None) is not None:
@@ -233,7 +228,21 @@ def _fetch(source: Any, options: dict[str, Any]) -> tuple[Session, Contents, dic
     session, name = _locate(source, options)
     with _as_for_files():
         root = Contents.fetch(session, name)
-    return session, root, _published(root) if options.pop("published", False) else {}
+    published = options.pop("published", False)
+    return session, root, shown_runs(root, published=True) if published else {}
+
+
+def _open_groups(
+    session: Session, root: Contents, runs: dict[str, dict[str, ShownRun]], options: dict[str, Any]
+) -> dict[str, xr.Dataset]:
+    indexes = _read_indexes(session, [group for _, group in root.walk()])
+    restarts = RestartGuards(indexes)
+    return {
+        f"/{path}": _decode(
+            session, group, _readable(runs.get(path, {})), indexes, restarts, **options
+        )
+        for path, group in root.walk()
+    }
 
 
 class UpwellBackend(BackendEntrypoint):
@@ -260,19 +269,16 @@ class UpwellBackend(BackendEntrypoint):
             dataset = StoreBackendEntrypoint().open_dataset(store, **options)
             dataset.set_close(accessor.Opened([view.source]))
             return dataset
-        session, root, steps = _fetch(filename_or_obj, options)
-        dataset = dataset_of(session, root, steps.get("", {}), **options)
+        session, root, runs = _fetch(filename_or_obj, options)
+        dataset = dataset_of(session, root, _readable(runs.get("", {})), **options)
         _check_is_no_forecast(root, dataset)
         return dataset
 
     def open_groups_as_dict(self, filename_or_obj: Any, **options: Any) -> dict[str, xr.Dataset]:
-        session, root, steps = _fetch(filename_or_obj, options)
-        indexes = _read_indexes(session, [group for _, group in root.walk()])
-        restarts = RestartGuards(indexes)
-        return {
-            f"/{path}": _decode(session, group, steps.get(path, {}), indexes, restarts, **options)
-            for path, group in root.walk()
-        }
+        return _open_groups(*_fetch(filename_or_obj, options), options)
 
     def open_datatree(self, filename_or_obj: Any, **options: Any) -> xr.DataTree:
-        return xr.DataTree.from_dict(self.open_groups_as_dict(filename_or_obj, **options))
+        session, root, runs = _fetch(filename_or_obj, options)
+        return xr.DataTree.from_dict(
+            lined_up(_open_groups(session, root, runs, options), root, runs)
+        )
