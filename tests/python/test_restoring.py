@@ -200,3 +200,37 @@ def test_steps_that_were_written_again_or_with_fill_come_back_so(store, name, ba
     back.append({"time": [1, 2], "sst": np.ones((2, 2))})
     np.testing.assert_array_equal(back["ice"][:, 0], [5, np.nan, 7])
     assert back["count"].latest() == 0
+
+
+@pytest.mark.parametrize(
+    ("restored", "moved", "place"),
+    [
+        ("live/m1", "", "live/m1"),
+        ("live/m1", "", "live/m2"),
+        ("live", "/m1", "live/m1"),
+        ("live/m1", "/v", "live/m1/v"),
+        ("live/m1", "/v", "live/m1/old"),
+    ],
+)
+def test_a_copy_stays_kept_wherever_it_moves(store, name, url, backup, restored, moved, place):
+    for member in ("m0", "m1"):
+        to_upwell(days(), f"{url}/live/{member}")
+    top = store[name]
+    top["live"].set_members("m*")
+    assert not backup()(f"{name}/{restored}", f"{name}/checked")
+    top["live"].retain(2)
+    top.rename(f"checked{moved}", place, replace=True)
+    top["live"].retain(1)
+    copy = top[place if moved == "/v" else f"{place}/v"]
+    assert (copy.dropped, copy.retained_steps, top["live/m0/v"].dropped) == ([], None, [range(1)])
+
+
+def test_what_is_made_in_a_copy_later_expires_elsewhere(store, name, url, backup):
+    to_upwell(days(), f"{url}/live/m0")
+    assert not backup()(f"{name}/live", f"{name}/work")
+    to_upwell(days(), f"{url}/work/m1")
+    store[name].rename("work/m1", "live/m1")
+    live = store[f"{name}/live"]
+    live.set_members("m*")
+    live.retain(1)
+    assert live["m1/v"].dropped == [range(1)]

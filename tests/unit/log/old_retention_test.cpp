@@ -78,6 +78,24 @@ TEST_F(OldClients, TheirWindowsStillFollowTheSlowest) {
   EXPECT_EQ(Dropped("e/b/v"), 3);
 }
 
+TEST_F(OldClients, AnArraysOwnNumberOfStepsMovesWithIt) {
+  for (const char* name : {"trial/a/v", "trial/a/w", "live/b/v"}) Create(name, 10);
+  for (const char* name : {"trial", "live"}) SetMembers(name, "*");
+  ASSERT_TRUE(Retain("trial", {"trial/a/v", "trial/a/w"}, 8).ok());
+  ASSERT_TRUE(Retain("live", {"live/b/v"}, 2).ok());
+  ASSERT_TRUE(Retain("", {"trial/a/v"}, 9).ok());
+  ASSERT_TRUE(Retain("", {"trial/a/w"}, 8).ok());
+  pb::Record record = NewChange();
+  pb::Edit::Rename& rename = *record.mutable_change()->add_edits()->mutable_rename();
+  rename.set_from("trial/a");
+  rename.set_to("live/a");
+  Accept(record);
+  for (const char* name : {"live/a/v", "live/a/w", "live/b/v"}) ASSERT_TRUE(Publish(name, 10).ok());
+  EXPECT_EQ(Dropped("live/a/v"), 1);
+  EXPECT_EQ(Dropped("live/a/w"), 2);
+  EXPECT_EQ(Dropped("live/b/v"), 8);
+}
+
 TEST_F(OldClients, AMemberThatEndsItsWindowKeepsItsNewVariablesToo) {
   for (const char* name : {"e/a/v", "e/b/v"}) Create(name, 10);
   SetMembers("e", "*");

@@ -102,6 +102,14 @@ class Commit(Catalog):
         self._make_room(new)
         for path, was in self._copy(source, old, new).items():
             self.former[path] = former.get(was, was)
+        for path in sorted(path for path in self.former if within(path, new)):
+            was, came_with = old + path[len(new) :], self.node(path).came_with
+            had, has = (
+                any(catalog.groups[above].restored >= came_with for above in ancestors(name))
+                for catalog, name in ((source, was), (self, path))
+            )
+            if came_with and had and not has:
+                self.change(path, restored=came_with)
 
     def restore(self, old, new):
         for path, array in self.library.arrays.items():
@@ -111,7 +119,10 @@ class Commit(Catalog):
         self._make_room(new)
         self.restored = self._copy(self.library, old, new)
         self.former |= dict.fromkeys(self.restored)
-        self.change(new, restored=True)
+        number = 1 + max(self.node(path).came_with for path in (*self.groups, *self.arrays))
+        for path in self.restored:
+            self.change(path, came_with=number)
+        self.change(new, restored=number)
         is_under_window = any(self.groups[group].window is not None for group in ancestors(new))
         if is_under_window and self.groups[new].window is None:
             self.change(new, window=0)
@@ -279,9 +290,7 @@ class Commit(Catalog):
         if not self.cover(path, dim := self.dim(path)) and self._is_in_the_making(path):
             raise NotModelled("it may still be in the making")
         covered = self._covered(path)
-        if not (variables := [one for one in covered if not self.arrays[one].is_label]):
+        if all(self.arrays[one].is_label for one in covered):
             raise NotModelled("there are only labels")
-        begun = [g for g in self.groups if within(g, path) and self.cover(g, dim) & {*variables}]
-        lacks_members = any(self.lacks_members(group, dim) for group in begun)
-        steps = 0 if lacks_members else self.whole_steps(covered, path)
+        steps = 0 if self.lacks_members(path, dim) else self.whole_steps(covered, path)
         return steps.bit_length() - 1 if steps else None

@@ -69,7 +69,8 @@ class Array(NamedTuple):
     stale: int = 0  # Withdrawn, and not written since.
     late: bool = False
     window: int | None = None  # Its own. Zero keeps all.
-    restored: bool = False
+    restored: int = 0  # Unless it lacks the mark, the number of the restore that it came with.
+    came_with: int = 0  # That number, also below the mark.
 
 
 class Cycles(NamedTuple):
@@ -89,7 +90,8 @@ class Group(NamedTuple):
     cycles: Cycles | None = None
     kept_cycles: int | None = None
     finished: bool = False  # By `finish`.
-    restored: bool = False
+    restored: int = 0  # These two are as in `Array`.
+    came_with: int = 0
     own_dims: frozenset = frozenset()  # It holds these, though it has no coordinate.
 
 
@@ -162,11 +164,21 @@ class Catalog:
     def has_variables(self, group, dim):
         return any(not self.arrays[path].is_label for path in self.cover(group, dim))
 
-    def lacks_members(self, path, dim):
-        """Whether it is a cycle with fewer than were declared."""
-        group = self.groups[path]
-        members = self.matches(path, group.cycle_members)
-        return sum(self.has_variables(member, dim) for member in members) < group.member_count
+    def lacks_members(self, called, dim):
+        """Whether it, or a group whose variables it covers, has a member with none, or is a cycle
+        with fewer members than were declared."""
+        variables = {path for path in self.cover(called, dim) if not self.arrays[path].is_label}
+
+        def lacks(path):
+            group = self.groups[path]
+            counted = self.matches(path, group.cycle_members) if group.member_count else []
+            if sum(self.has_variables(member, dim) for member in counted) < group.member_count:
+                return True
+            others = set(self.members(path)).difference(counted)
+            return not all(any(within(one, member) for one in variables) for member in others)
+
+        inner = [g for g in self.groups if within(g, called) and self.declares_members(g)]
+        return any(lacks(g) for g in inner if g == called or self.cover(g, dim) & variables)
 
     def own(self, group, dim):
         return [p for p in self.below(group, dim) if group in (parent(p), self.holder(p))]
@@ -208,7 +220,9 @@ class Catalog:
                 found[path] = array.window, [path]
             elif not array.is_label:
                 owner = next((g for g in ancestors(path) if self.groups[g].window is not None), "")
-                if owner and "/." not in path[len(owner) :]:
+                below = [one for one in (path, *ancestors(path)) if len(one) > len(owner)]
+                is_kept = any(self.node(one).restored for one in below)
+                if owner and "/." not in path[len(owner) :] and not is_kept:
                     group = self.groups[owner]
                     if owner not in covers:
                         covers[owner] = self.cover(owner, group.window_dim)
@@ -216,11 +230,15 @@ class Catalog:
                         found.setdefault(owner, (group.window, []))[1].append(path)
         return {owner: window for owner, window in found.items() if window[0]}
 
-    def behind(self, owner, steps, paths):
+    def awaited(self, owner):
+        """The arrays that a window goes by, whatever windows they have themselves."""
+        return {owner} if owner in self.arrays else self.cover(owner, self.groups[owner].window_dim)
+
+    def behind(self, owner, steps):
         """The steps that a window has left behind."""
         if owner in self.groups and self.lacks_members(owner, self.groups[owner].window_dim):
             return 0
-        return first(self.whole_steps(paths).bit_length() - steps)
+        return first(self.whole_steps(self.awaited(owner)).bit_length() - steps)
 
     # Rule 4: which children are cycles.
 
@@ -257,6 +275,7 @@ class Catalog:
         counted = set(self.matches(cycle, rule.members))
         return (
             (is_done(own) if own else rule.count > 0)
+            and not self.lacks_members(cycle, dim)
             and sum(done(counted)) >= rule.count
             and all(done(set(self.members(cycle)) - counted))
         )

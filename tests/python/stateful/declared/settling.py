@@ -86,14 +86,15 @@ def _pass_windows_to_replacements(now):
 
 
 def _move_windows(now):
-    """One must move if the commit declares it, or publishes one of its arrays. It may move if
+    """One must move if the commit declares it, or publishes an awaited array. It may move if
     `followers` have a part in that."""
     for owner, (steps, paths) in now.windows().items():
-        must = owner == now.declarer or now.publishers.intersection(paths)
-        if now.followers.intersection(now.deciding(paths)):
+        awaited = now.awaited(owner)
+        must = owner == now.declarer or now.publishers & awaited
+        if now.followers.intersection(now.deciding(awaited)):
             must = False
-        if must or (now.followers | now.publishers).intersection(paths):
-            behind = now.behind(owner, steps, paths)
+        if must or (now.followers | now.publishers) & awaited:
+            behind = now.behind(owner, steps)
             for path in paths:
                 now.may_drop[path] = now.may_drop.get(path, 0) | behind
                 if must and behind & ~now.arrays[path].dropped:
