@@ -18,8 +18,8 @@ bool HasKeptMark(const Catalog& catalog, const std::string& name) {
 // A mark that is no number holds for all that lies in its group.
 bool CameBackWith(const Attributes& group, std::uint64_t id) {
   std::uint64_t first_other = 0;
-  return group.contains(kKeptKey) &&
-         (!absl::SimpleAtoi(group.at(kKeptKey), &first_other) || id < first_other);
+  return group.contains(kKeptKey) && (!absl::SimpleAtoi(group.at(kKeptKey), &first_other) ||
+                                      (GroupIdIn(group) < id && id < first_other));
 }
 
 // `former` and `name` are what the array or group `id` was and is called.

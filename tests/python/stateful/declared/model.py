@@ -105,7 +105,7 @@ class Commit(Catalog):
         for path in sorted(path for path in self.former if within(path, new)):
             was, came_with = old + path[len(new) :], self.node(path).came_with
             had, has = (
-                any(catalog.groups[above].restored >= came_with for above in ancestors(name))
+                any(catalog.groups[above].restored == came_with for above in ancestors(name))
                 for catalog, name in ((source, was), (self, path))
             )
             if came_with and had and not has:
