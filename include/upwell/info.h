@@ -218,6 +218,7 @@ struct ClusterStatus {
   int shards_moving = 0;
   int shards_on_one_machine = 0;   // Although the cluster has two.
   bool upgrading = false;          // Some node has yet to run this release.
+  bool before_05 = false;          // Some node has yet to run 0.5.0 or later.
   int shards_in_one_rack = 0;      // Or on one kernel, although the cluster has another.
   int copies = 2;                  // That each shard should have.
   int shards_short_of_copies = 0;  // Those that fewer nodes serve.

@@ -17,9 +17,10 @@ enum class Level : std::uint32_t {
   kRelease03 = 3,
   kRelease04 = 4,
   kRelease05 = 5,
+  kRelease06 = 6,
 };
 
-inline constexpr Level kNewestLevel = Level::kRelease05;
+inline constexpr Level kNewestLevel = Level::kRelease06;
 // A release replays every level, but appends none below this. So it cannot run beside a release
 // that does not know this one.
 inline constexpr Level kOldestAppendedLevel = Level::kRelease04;

@@ -118,7 +118,7 @@ Result<std::string> LocalNodes::Awaited(const ClusterStatus& status) {
   if (!late.empty()) return late.size() == 1 ? late.front() : Count(late.size(), "node");
   const int unsettled =
       std::max({status.shards_moving, status.shards_with_one_copy + status.shards_with_no_copy,
-                status.upgrading ? 0 : status.shards_in_one_rack,
+                status.before_05 ? 0 : status.shards_in_one_rack,
                 std::ssize(plan_.Addresses()) < status.copies ? 0 : status.shards_short_of_copies});
   if (status.shards == 0) return std::string("the shards to be placed");
   return unsettled > 0 ? Count(unsettled, "shard") + " to settle" : "";

@@ -24,7 +24,8 @@ struct LastKinds {
 constexpr std::array kLastKinds{LastKinds{pb::Record::kRecoverable, pb::Edit::kExpectShape},
                                 LastKinds{pb::Record::kPulse, pb::Edit::kAttach},
                                 LastKinds{pb::Record::kDamaged, pb::Attach::kRenewsFieldNumber},
-                                LastKinds{pb::Record::kWriteHorizon, pb::Edit::kTake}};
+                                LastKinds{pb::Record::kWriteHorizon, pb::Edit::kTake},
+                                LastKinds{pb::Record::kDismiss, pb::Edit::kHistory}};
 static_assert(kLastKinds.size() + 1 == Raw(kNewestLevel), "add a row for the level before");
 
 Status CheckKind(int kind, int LastKinds::* last, Level level) {

@@ -55,7 +55,7 @@ std::string Verdict(const ClusterStatus& status) {
   if (status.shards_on_one_machine > 0) {
     return fmt::format("AT RISK: {} of {} have {} copies on one machine. {}",
                        status.shards_on_one_machine, Count(status.shards, "shard"), all,
-                       status.upgrading
+                       status.before_05
                            ? "They move apart once every node is upgraded."
                            : "They take no writes until a node of another has joined them. If the "
                              "others are gone for good, drain their nodes.");
@@ -65,7 +65,7 @@ std::string Verdict(const ClusterStatus& status) {
         "AT RISK: {} of {} have {} copies in one rack, or in containers of one host. They move "
         "apart {}.",
         status.shards_in_one_rack, Count(status.shards, "shard"), all,
-        status.upgrading ? "once every node is upgraded" : "as soon as a node elsewhere is up");
+        status.before_05 ? "once every node is upgraded" : "as soon as a node elsewhere is up");
   }
   if (PiecesWithOneCopy(status) > 0) {
     return status.copies == 2
@@ -92,7 +92,7 @@ std::string Verdict(const ClusterStatus& status) {
 std::string SpareFailures(const ClusterStatus& status) {
   if (status.shortage == Shortage::kUnknown) {
     return fmt::format("How many more failures it can take is unknown until {}.",
-                       status.upgrading ? "every node runs this release" : "the committer answers");
+                       status.before_05 ? "every node runs this release" : "the committer answers");
   }
   const std::string spare =
       status.spare_failures == 0
@@ -139,8 +139,8 @@ Health Judge(const ClusterStatus& status) {
                           status.shards_with_one_copy == 0 && !HasLosses(status) &&
                           PiecesWithOneCopy(status) == 0 && NodesInMemory(status).empty();
   health.safe = two_copies && status.shards_on_one_machine == 0 && status.shards_in_one_rack == 0;
-  // An upgrade waits for health after each node, and only its end moves copies apart.
-  health.healthy = (status.upgrading ? two_copies : health.safe) &&
+  // An upgrade from 0.4.0 waits for health after each node, and only its end moves copies apart.
+  health.healthy = (status.before_05 ? two_copies : health.safe) &&
                    status.shards_short_of_copies == 0 && by_problem.empty() &&
                    !by_state.contains("down") && !by_state.contains("unreachable");
   std::vector<std::string>& says = health.sentences;

@@ -108,6 +108,7 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
   const Sharing kernel(map, &ClusterMap::Node::boot_id, /*unnamed_is_apart=*/false);
   const Sharing rack(map, &ClusterMap::Node::rack, /*unnamed_is_apart=*/true);
   cluster.upgrading = map.level() < kNewestLevel;
+  cluster.before_05 = map.level() < Level::kRelease05;
   cluster.copies = static_cast<int>(map.copies());
   cluster.shards = static_cast<int>(map.shard_count());
   for (std::uint32_t shard = 0; shard < map.shard_count(); ++shard) {

@@ -53,7 +53,7 @@ Task<Result<std::vector<Freed>>> WouldFree(Client& client, std::string name,
   request.set_name(named.name.substr(0, named.name.find('/')));
   UPWELL_CO_LET(found, co_await Describe(client, std::move(request)));
   UPWELL_CO_LET(is_newest, co_await HasLevel(client, kNewestLevel));
-  LogState state{.level = is_newest ? kNewestLevel : kOldestAppendedLevel,
+  LogState state{.level = is_newest ? kNewestLevel : client.view().map()->level(),
                  .version = Version{Raw(found.as_of) + 1}};
   state.catalog = std::make_shared<const Catalog>(WithoutLayouts(std::move(found.catalog)));
   state.shards.resize(1);

@@ -63,7 +63,7 @@ TEST(Health, CopiesOnOneMachineAreNeverSafeButHoldNoUpgradeUp) {
   ClusterStatus status = TwoNodes();
   status.shards_on_one_machine = 2;
   EXPECT_FALSE(Judge(status).healthy);
-  status.upgrading = true;
+  status.before_05 = true;
   EXPECT_TRUE(Judge(status).healthy);
   EXPECT_FALSE(Judge(status).safe);
   EXPECT_THAT(Judge(status).sentences, Contains(HasSubstr("once every node is upgraded")));
