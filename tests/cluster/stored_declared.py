@@ -1,0 +1,118 @@
+"""Makes tests/stored/0.5.0-declared.tar.xz, with declared ensembles, windows, cycles and history.
+
+    UPWELL_BINARY=OLD/build/upwell OLD/.venv/bin/python tests/cluster/stored_declared.py FILE
+
+OLD is a built checkout of 0.5.0. The file is a stopped cluster as in stored_cluster.py, with a
+backup. It has each story twice: below "archived", which is in etcd's state and the backup, and
+below "logged", which a node must replay. A checkpoint follows, so a node whose replay gives another
+state stops. `seen.json` has what 0.5.0 showed, at present and at each moment.
+"""
+
+import json
+import sys
+from pathlib import Path
+
+import numpy as np
+from dataset_stories import DAYS, advance, append, members, run, variable
+from harness import wait_until
+from stored_cluster import admin_flags, make
+from stored_datasets import ROOTS, logged_records, look
+
+
+def ensemble(db, group):
+    members(group, {"m0": 0, "m1": 0, "m2": 0})
+    group.set_members("m*")
+    group.retain(3)
+    group["m2"].retain(None)
+    group["m1/sst"].retain(5)
+    advance(group, {"m0": 9, "m1": 8, "m2": 2})
+    group.create_group("m3")
+    advance(group, {"m0": 1, "m1": 1})
+    db.rename(f"{group.name}/m1", f"{group.name}/m4")
+
+
+def restart(db, group):
+    model = run(group, "model", 4)
+    run(model, "nest", 8)
+    variable(model, "late", 4)
+    append(model, 2)
+    model.set_members("nest")
+    model.retain(3)
+    model.unpublish(4)
+
+
+def cycles(db, group):
+    group.set_cycles("%Y-%m-%d", steps=2)
+    group.retain_cycles(2)
+    for day in DAYS[:4]:
+        run(group, day, 2, day=day)
+    db.revert(f"{group.name}/{DAYS[1]}", at=db.history(f"{group.name}/{DAYS[1]}")[0])
+    run(group, DAYS[4], 1, day=DAYS[4])
+    group.set_cycles("%Y-%m-%d", steps=3)
+
+
+def undone(db, group):
+    model = run(group, "model", 3)
+    for value in range(12):
+        model["sst"][1] = value
+    model.attrs["title"] = "first"
+    model.attrs["title"] = "second"
+    append(model, 2)
+    db.revert(model.name, at=db.history(model.name)[-1])
+    model.drop(time=slice(0, 1))
+    db.rename(model.name, f"{group.name}/moved")
+    for name in ("deleted", "purged", "unkept"):
+        run(group, name, 2)["sst"][0] = -1
+    group["unkept"].keep_history(None)
+    db.delete(f"{group.name}/deleted")
+    db.purge(f"{group.name}/purged")
+
+
+def stations(db, group):
+    array = group.create_array("level", (2, 100), "i4", dims=("time", "station"))
+    for station in np.arange(0, 100, 2).tolist() + [98, 0]:
+        array[0, station] += station + 1
+
+
+STORIES = [ensemble, restart, cycles, undone, stations]
+
+
+def names(root):
+    return [f"{root}-{story.__name__}" for story in STORIES]
+
+
+def shown(db, name):
+    def cells(group):
+        arrays = (group[path] for path in group.list())
+        return {one.name: one[-1].tolist() for one in arrays if len(one)}
+
+    moments = [[m.version, m.what, cells(db.open(name, at=m))] for m in db.history(name)]
+    return {"now": look(db, name), "moments": moments}
+
+
+def write(cluster):
+    db = cluster.connect(credentials=admin_flags(cluster)[1])
+    ticks = db.create_array("ticks", 1, "i4")
+
+    def write_root(root):
+        for story, name in zip(STORIES, names(root), strict=True):
+            group = db.create_group(name)
+            group.keep_history("36500d")  # Or its moments would be gone when a test opens it.
+            story(db, group)
+
+    def trimmed():
+        ticks[0] = 1
+        db.flush()
+        return b"archived-" not in logged_records(cluster)
+
+    write_root("archived")
+    cluster.run("backup", cluster.dir / "backup", *admin_flags(cluster))
+    wait_until(trimmed)
+    write_root("logged")
+    seen = {name: shown(db, name) for root in ROOTS for name in names(root)}
+    (cluster.dir / "seen.json").write_text(json.dumps(seen))
+    db.flush()
+
+
+if __name__ == "__main__":
+    make(Path(sys.argv[1]), write, ["backup", "seen.json"])
