@@ -39,8 +39,9 @@ install_conda() {
     verb=install
   fi
   say "Installing packages from conda-forge in $prefix"
-  "$MICROMAMBA" "$verb" --yes --prefix "$prefix" --override-channels --channel conda-forge \
-    --log-level error "${@:2}" >/dev/null
+  # Two at once can unpack over each other in the cache of packages.
+  flock "$MICROMAMBA" "$MICROMAMBA" "$verb" --yes --prefix "$prefix" --override-channels \
+    --channel conda-forge --log-level error "${@:2}" >/dev/null
   printf '%s\n' "${@:2}" >>"$prefix/installed"
 }
 

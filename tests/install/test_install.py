@@ -54,7 +54,8 @@ def cached_build(base):
 
 
 def conda_environment(prefix, *packages):
-    run("micromamba", "create", "-y", "-p", prefix, "-c", "conda-forge", *packages)
+    alone = ["flock", shutil.which("micromamba")]  # As `install_conda` in packages.sh does.
+    run(*alone, "micromamba", "create", "-y", "-p", prefix, "-c", "conda-forge", *packages)
     return prefix
 
 
