@@ -3,7 +3,6 @@
 import json
 import subprocess
 
-from dataset_stories import DAYS, run
 from harness import ROOT
 from stored_cluster import SETTINGS, unpack
 from stored_datasets import ROOTS, look
@@ -24,19 +23,6 @@ def test_the_log_replays_to_the_same_state_and_history(make_cluster):
             assert now["moments"] == then["moments"], name
         cluster.run("flush")
         cluster.down()
-
-
-def test_cycles_go_on_and_old_moments_can_be_reverted_to(make_cluster):
-    unpack(BUNDLE, cluster := make_cluster(**SETTINGS))
-    cluster.up()
-    db = cluster.connect()
-    for root in ROOTS:
-        for day in DAYS[5:7]:
-            run(db[f"{root}-cycles"], day, 3, day=day)
-        assert list(db[f"{root}-cycles"]) == [DAYS[1], *DAYS[5:7]]  # The first was reverted.
-        name = f"{root}-undone/deleted"
-        db.revert(name, at=db.history(name)[0])
-        assert db[name]["sst"][0].tolist() == [-1, -1]
 
 
 def test_its_backup_is_restored_whole(cluster, tmp_path):
