@@ -12,7 +12,6 @@ import json
 import sys
 from pathlib import Path
 
-import numpy as np
 from dataset_stories import DAYS, advance, append, members, run, variable
 from harness import wait_until
 from stored_cluster import admin_flags, make
@@ -70,7 +69,7 @@ def undone(db, group):
 
 def stations(db, group):
     array = group.create_array("level", (2, 100), "i4", dims=("time", "station"))
-    for station in np.arange(0, 100, 2).tolist() + [98, 0]:
+    for station in [*range(0, 100, 2), 98, 0]:
         array[0, station] += station + 1
 
 

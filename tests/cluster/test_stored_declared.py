@@ -5,7 +5,7 @@ import subprocess
 
 from harness import ROOT
 from stored_cluster import SETTINGS, unpack
-from stored_datasets import ROOTS, look
+from stored_datasets import look
 from stored_declared import names, shown
 
 BUNDLE = ROOT / "tests/stored/0.5.0-declared.tar.xz"
