@@ -108,6 +108,14 @@ struct AttachedFile {
   std::int64_t start = 0;  // Along the axis, with any skipped steps.
 };
 
+// An array that needs its files, now or in some snapshot or moment of history.
+struct SourceUser {
+  std::uint64_t array = 0;
+  std::string name;       // Empty unless the caller may read it.
+  std::int64_t stop = 0;  // It has the same files for as long as this stays the same.
+  bool is_deleted = false;
+};
+
 // What an array knows of its source.
 struct SourceInfo {
   std::string path;       // Of its first part.

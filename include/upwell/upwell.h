@@ -243,7 +243,10 @@ class Cluster {
   // Takes the checksums that the array's files lack, from that index along their axis on.
   Status ChecksumSource(std::uint64_t array, std::int64_t start) const;
   // The array's files, in order. Fails with kInvalidArgument at a node of an earlier release.
-  Result<std::vector<AttachedFile>> ListAttached(std::uint64_t array) const;
+  // With `places` it gives those that hold any of the files, and needs no right to the array.
+  Result<std::vector<AttachedFile>> ListAttached(std::uint64_t array,
+                                                 const std::vector<std::string>& places = {}) const;
+  Result<std::vector<SourceUser>> ListSourceUsers() const;
 
   // These two let a program keep a copy up to date, and need 0.5.0 on every node. Take the place
   // before you read. Later, if the new place `Follows` it, read what was written since its version.

@@ -76,6 +76,7 @@ void BindCluster(nb::module_& module) {
       .def("prepare_source", Blocking(&Cluster::PrepareSource))
       .def("checksum_source", Blocking(&Cluster::ChecksumSource))
       .def("list_attached", Blocking(&Cluster::ListAttached))
+      .def("list_source_users", Blocking(&Cluster::ListSourceUsers))
       .def("prepare_refresh", Blocking(&Cluster::PrepareRefresh))
       .def("take_snapshot", Blocking(&Cluster::TakeSnapshot))
       .def("open_snapshot", Blocking(&Cluster::OpenSnapshot))

@@ -100,6 +100,12 @@ void BindSource(nb::module_& module) {
       .def_ro("path", &AttachedFile::path)
       .def_ro("start", &AttachedFile::start);
 
+  nb::class_<SourceUser>(module, "SourceUser")
+      .def_ro("array", &SourceUser::array)
+      .def_ro("name", &SourceUser::name)
+      .def_ro("stop", &SourceUser::stop)
+      .def_ro("is_deleted", &SourceUser::is_deleted);
+
   nb::class_<SourceInfo>(module, "SourceInfo")
       .def_ro("path", &SourceInfo::path)
       .def_ro("last_path", &SourceInfo::last_path)

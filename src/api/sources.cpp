@@ -31,8 +31,13 @@ Status Cluster::ChecksumSource(std::uint64_t array, std::int64_t start) const {
   return state_->Run(upwell::ChecksumSource, ArrayId{array}, start);
 }
 
-Result<std::vector<AttachedFile>> Cluster::ListAttached(std::uint64_t array) const {
-  return state_->Run(upwell::ListAttached, ArrayId{array});
+Result<std::vector<AttachedFile>> Cluster::ListAttached(
+    std::uint64_t array, const std::vector<std::string>& places) const {
+  return state_->Run(upwell::ListAttached, ArrayId{array}, places);
+}
+
+Result<std::vector<SourceUser>> Cluster::ListSourceUsers() const {
+  return state_->Run(upwell::ListSourceUsers);
 }
 
 }  // namespace upwell

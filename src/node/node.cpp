@@ -231,6 +231,7 @@ class Node {
     Route<ExtendManifestMethod>(attach_guard_, &AttachGuard::Extend);
     Route<CompareSourceMethod>(sources_, &SourceService::Compare);
     Route<ListAttachedMethod>(sources_, &SourceService::ListAttached);
+    Route<ListSourceUsersMethod>(sources_, &SourceService::ListUsers);
     Route<StatusMethod>(status_, &StatusService::Report);
     Route<ReportWaitMethod>(waits_, &WaitService::Report);
     Route<WaitsMethod>(waits_, &WaitService::List);

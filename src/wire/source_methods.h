@@ -16,6 +16,8 @@ using CompareSourceMethod = Method<210, pb::CompareSourceRequest, pb::CompareSou
                                    Access::kWrite, Channel::kBulk, IfAbandoned::kCancel>;
 using ListAttachedMethod = Method<92, pb::ListAttachedRequest, pb::ListAttachedResponse,
                                   Access::kRead, Channel::kBulk, IfAbandoned::kCancel>;
+using ListSourceUsersMethod = Method<93, pb::ListSourceUsersRequest, pb::ListSourceUsersResponse,
+                                     Access::kRead, Channel::kBulk, IfAbandoned::kCancel>;
 
 // The longest that a node reads cells for the checksums of one `ExtendManifestRequest`.
 inline constexpr Duration kLongestChecksumming = 30s;

@@ -78,10 +78,70 @@ def test_an_export_replaces_no_source_that_a_snapshot_holds(db, folder, held):
     other = db.create_array("other", 2, "i4")
     db[held].snapshot("kept")
     db.delete("top")
-    with pytest.raises(FileExistsError, match=r"attached array 'top/d/.* snapshot 'kept'"):
+    db.purge("top")
+    with pytest.raises(FileExistsError, match=r"attached array 'top/d/.* a snapshot"):
         upwell.export_files(other, file, replace=True)
     db.delete_snapshot("kept")
     upwell.export_files(other, file, replace=True)
+
+
+def test_an_export_replaces_no_source_that_history_holds(db, folder):
+    steps(0, 3).to_netcdf(file := folder / "in.nc")
+    attach(db, file, "d")
+    upwell.to_upwell(steps(5, 6), db.url("d"), mode="w")
+    with pytest.raises(FileExistsError, match="its history keeps"):
+        upwell.export_files(db["d"], file, replace=True)
+    db.purge("d")
+    upwell.export_files(db["d"], file, replace=True)
+
+
+def test_a_user_overwrites_no_source_of_a_hidden_array(make_cluster, folder, tmp_path):
+    cluster = make_cluster(sources=folder)
+    cluster.run("user", "add", "ana", "--out", tmp_path / "ana", "--read", "own")
+    db, ana = cluster.connect(), cluster.connect(credentials=tmp_path / "ana")
+    upwell.to_upwell(steps(0, 3), db.url("own"))
+    upwell.mirror_files(ana["own"], store := folder / "a.zarr")
+    attach(db, store, "secret")
+    db["own/v"][0] = -1
+    with pytest.raises(FileExistsError, match="another user's array"):
+        upwell.mirror_files(ana["own"], store)
+    with pytest.raises(FileExistsError, match="another user's array"):
+        upwell.export_files(ana["own"], store, replace=True)
+    for _ in range(2):
+        upwell.export_files(ana["own"], folder / "a.zarr.zarr", replace=True)
+    np.testing.assert_array_equal(db["secret/v"][:], steps(0, 3).v)
+
+
+@pytest.mark.parametrize("change", ["overwrite", "drop", "delete", "itself"])
+def test_a_mirror_changes_no_source(db, folder, tmp_path, change):
+    for run in "ab":
+        upwell.to_upwell(steps(0, 3), db.url(f"top/{run}"))
+    (store := folder / "copy").mkdir()
+    (link := tmp_path / "link").symlink_to(store)
+    upwell.mirror_files(db["top"], link)
+    kept = attach(db, store / "a", "kept")
+    db["top/b/v"][0] = -1
+    upwell.mirror_files(db["top"], link)
+    if change == "overwrite":
+        db["top/a/v"][0] = -1
+    elif change == "drop":
+        db["top/a"].drop(time=0)
+    else:
+        db.delete("top/a")
+    if change == "itself":
+        db.rename("kept", "top/a")
+    with pytest.raises(FileExistsError, match="holds the cells of the attached array"):
+        upwell.mirror_files(db["top"], link)
+    db.evict("disk")
+    np.testing.assert_array_equal(kept["v"][:], steps(0, 3).v)
+
+
+def test_an_export_replaces_no_store_that_holds_a_backup(cluster, tmp_path):
+    array = cluster.connect().create_array("v", 2, "i4")
+    upwell.export_files(array, store := tmp_path / "out.zarr")
+    cluster.run("backup", store / "saved")
+    with pytest.raises(FileExistsError, match="holds a backup"):
+        upwell.export_files(array, store, replace=True)
 
 
 def test_a_series_whose_last_store_was_not_noted_is_followed(db, folder, monkeypatch):

@@ -1,8 +1,6 @@
 """`export_files`: copies an array or a group to a Zarr store or a netCDF file."""
 
 import contextlib
-import dataclasses
-import functools
 import os
 from collections.abc import Callable, Generator, Mapping
 from pathlib import Path
@@ -16,12 +14,12 @@ from upwell._files.finding import has_metadata
 from upwell._files.gathering import gathered
 from upwell._files.outgoing import Outgoing
 from upwell._files.progress import progress_bar
+from upwell._files.sparing import Guard, files_below
 from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._runs import withdrawn_steps
 from upwell._session import Session
 from upwell._views.posing import posing
-from upwell.errors import DataLoss, LimitExceeded, NotFound, PermissionDenied
 
 DEFAULT_WORKERS = 8
 _Writer = Callable[[Contents, Mapping[str, Outgoing], int, Any], None]
@@ -38,37 +36,7 @@ def _check_path(target: Path, source: Array | Group, replace: bool) -> None:
     _check_may_replace(target, replace)
     if target.is_dir() and not has_metadata(target) and any(target.iterdir()):
         raise FileExistsError(f"{target} is a directory, but no Zarr store; move it away first")
-
-    @functools.cache
-    def lies_in_target(file: str) -> bool:
-        places = (
-            p for path in (file, os.path.realpath(file)) for p in (Path(path), *Path(path).parents)
-        )
-        named = (place for place in places if place.name == target.name and place.parent.is_dir())
-        return any(place.parent.samefile(target.parent) for place in named)
-
-    _check_is_no_source(target, lies_in_target, source)
-
-
-def _check_is_no_source(
-    target: object, lies_in_target: Callable[[str], bool], source: Array | Group
-) -> None:
-    """Of what is exported, or of any other dataset that the user can see, also in a snapshot."""
-    session = source._session
-    live = dataclasses.replace(session, snapshot=None)
-    attached = {info.id: (info, "") for info in session.list(source._ref).arrays if info.source}
-    for name in ["", *(held.name for held in live.client.list_snapshots() if held.lasting)]:
-        with contextlib.suppress(PermissionDenied, LimitExceeded, NotFound):
-            for info in (live.at(name) if name else live).list("").arrays:
-                if info.source:
-                    attached.setdefault(info.id, (info, name and f" in the snapshot {name!r}"))
-    for info, where in attached.values():
-        with contextlib.suppress(NotFound, DataLoss):  # It reads no file any more.
-            if any(lies_in_target(file) for file, _ in remote.attached_files(session, info)):
-                raise FileExistsError(
-                    f"{target} holds the cells of the attached array {info.spec.name!r}{where}; "
-                    "export to another name"
-                )
+    Guard(source._session, str(target)).check_removable(files_below(target))
 
 
 def _to_path(path: Path, source: Array | Group, replace: bool) -> _Writer:
@@ -95,7 +63,7 @@ def _to_bucket(url: str, source: Array | Group, replace: bool) -> _Writer:
     with target.errors():
         if bucket_target.is_taken(target):
             _check_may_replace(target, replace)
-            _check_is_no_source(target, lambda file: f"{file}/".startswith(f"{target}/"), source)
+            Guard(source._session, str(target)).check_removable(target.listed())
     is_zarr = target.url.lower().endswith(".zarr")
     write = bucket_target.write_zarr if is_zarr else bucket_target.write_netcdf
 

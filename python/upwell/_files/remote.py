@@ -30,7 +30,7 @@ def attached_files(session: Session, info: _native.ArrayInfo) -> list[tuple[str,
     if not (source := info.source):
         return []
     try:
-        return [(file.path, file.start) for file in session.client.list_attached(info.id)]
+        return [(file.path, file.start) for file in session.client.list_attached(info.id, [])]
     except InvalidArgument:  # A node of an earlier release tells only of these two.
         return [(source.path, 0), (source.last_path, source.last_start)]
 

@@ -12,6 +12,7 @@ from upwell import _native
 from upwell._catalog import Contents
 from upwell._files.gathering import gather, gathered
 from upwell._files.remote import BUCKET_SCHEME
+from upwell._files.sparing import Guard
 from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._mirror.directory import Directory
@@ -48,6 +49,8 @@ class Mirror:
             self._target = icechunk_repository.IcechunkRepository(place)
         cluster = _native.log_place(self._session.client).cluster
         self._book = Book(place, cluster, self._name, self._target.kind)
+        real = place.path.resolve() if isinstance(place, Directory) else place
+        self._guard = Guard(self._session, str(real))
         self._ledger: Ledger | None = None  # As the last update left it, if that ended well.
         self._forms: dict[Any, Form] = {}
         self._quiet_at = 0  # A version at which there was nothing to do.
@@ -81,6 +84,7 @@ class Mirror:
             group = Group(self._session, Contents.fetch(self._session, self._name, 0).ref)
             with gathered(group) as (session, root), threads(self._workers) as pool:
                 if not (plan := self._plan(session, root, old, now)).is_empty():
+                    self._guard.check_sources(plan.touches)
                     count = self._target.update(session, plan, self._book, pool, 2 * self._workers)
                     _log.info("version %d is in %s; %d chunks changed", now.version, place, count)
         self._ledger = plan.after

@@ -69,6 +69,10 @@ class Plan:
     def is_empty(self) -> bool:
         return bool(self.old.since) and not (self.work or self.changed or self.during.rubbish)
 
+    def touches(self, path: str) -> bool:
+        """Whether it writes or removes any file of that array."""
+        return path in self.work or path in self.changed or path in self.during.rubbish
+
     @functools.cached_property
     def documents(self) -> Documents:
         return self._documents(self.after.arrays, self.showing.groups, {})

@@ -205,10 +205,12 @@ Task<Status> ChecksumSource(Client& client, ArrayId array, std::int64_t start) {
   return Compare(client, array, /*followed=*/false, start);
 }
 
-Task<Result<std::vector<AttachedFile>>> ListAttached(Client& client, ArrayId array) {
+Task<Result<std::vector<AttachedFile>>> ListAttached(Client& client, ArrayId array,
+                                                     std::span<const std::string> places) {
   std::vector<AttachedFile> files;
   pb::ListAttachedRequest request;
-  request.set_array(Raw(array));
+  places.empty() ? request.set_array(Raw(array)) : request.set_placed_array(Raw(array));
+  request.mutable_places()->Add(places.begin(), places.end());
   do {
     UPWELL_CO_LET(response, co_await AskAnyNode<ListAttachedMethod>(client, request,
                                                                     "list the attached files"));
@@ -220,6 +222,17 @@ Task<Result<std::vector<AttachedFile>>> ListAttached(Client& client, ArrayId arr
     request.set_start(response.next());
   } while (request.start() > 0);
   co_return files;
+}
+
+Task<Result<std::vector<SourceUser>>> ListSourceUsers(Client& client) {
+  std::vector<SourceUser> users;
+  for (pb::ListSourceUsersRequest request;; request.set_after(users.back().array)) {
+    UPWELL_CO_LET(response, co_await AskAnyNode<ListSourceUsersMethod>(client, request,
+                                                                       "list the attached arrays"));
+    for (const pb::ListSourceUsersResponse::User& user : response.users())
+      users.push_back({user.array(), user.name(), user.stop(), user.is_deleted()});
+    if (!response.has_more() || users.empty()) co_return users;
+  }
 }
 
 }  // namespace upwell

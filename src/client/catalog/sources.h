@@ -26,6 +26,8 @@ Task<Result<edit::Attach>> PrepareCopyOfSource(
     std::span<const std::shared_ptr<const pb::SourcePart>> parts);
 Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array, bool trust_times = false);
 Task<Status> ChecksumSource(Client& client, ArrayId array, std::int64_t start);
-Task<Result<std::vector<AttachedFile>>> ListAttached(Client& client, ArrayId array);
+Task<Result<std::vector<AttachedFile>>> ListAttached(Client& client, ArrayId array,
+                                                     std::span<const std::string> places);
+Task<Result<std::vector<SourceUser>>> ListSourceUsers(Client& client);
 
 }  // namespace upwell

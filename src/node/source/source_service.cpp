@@ -1,5 +1,7 @@
 #include "node/source/source_service.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "log/edits.h"
 #include "log/source_parts.h"
 #include "log/source_rules.h"
@@ -12,6 +14,8 @@ namespace {
 // As many as fit in one message, with long names.
 constexpr std::size_t kMaxListedEntries = 100'000;
 constexpr std::int64_t kIndicesPerListing = 1024;
+constexpr int kUsersPerListing = 1024;
+constexpr int kMaxAskedPlaces = 16;
 constexpr std::size_t kFilesAtOnce = 32;
 constexpr std::size_t kManifestObjectBytes = 8 * kMiB;
 constexpr std::int64_t kMaxOffset = INT64_MAX / 2;
@@ -45,6 +49,11 @@ std::vector<ChunkKey> ChunksOfBatch(const ArrayEntry& array, std::int64_t batch)
     if (array.HasCellsIn(numbers.At(i))) chunks.push_back(numbers.At(i));
   }
   return chunks;
+}
+
+bool PartLiesIn(const pb::SourcePart& part, const std::string& place) {
+  // Without the mark by which `Rights::Confine` keeps a user's links within a place.
+  return absl::StrReplaceAll(part.path() + '/', {{"/./", "/"}}).starts_with(place + '/');
 }
 
 }  // namespace
@@ -233,12 +242,18 @@ Answered<CompareSourceMethod> SourceService::Compare(const pb::CompareSourceRequ
 Answered<ListAttachedMethod> SourceService::ListAttached(const pb::ListAttachedRequest& request,
                                                          const Call& call) {
   UPWELL_CO_TRY(co_await barriers_.Pass());
-  const ArrayId id{request.array()};
+  const bool names_files = request.placed_array() == 0;
+  const ArrayId id{names_files ? request.array() : request.placed_array()};
   auto array = log_.state().catalog->Find(id);
   if (!array) array = AttachedIn(*log_.state().catalog)[id];  // A snapshot may still hold it.
   if (!array) co_return NoSuchArray(id);
   UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
-  UPWELL_CO_TRY(rights.CheckReadFound(log_.state().catalog->LatestName(Raw(id), array->spec.name)));
+  if (request.places_size() > kMaxAskedPlaces)
+    co_return Error(Code::kLimitExceeded, "one request may name {} places", kMaxAskedPlaces);
+  if (names_files) {
+    UPWELL_CO_TRY(
+        rights.CheckReadFound(log_.state().catalog->LatestName(Raw(id), array->spec.name)));
+  }
   if (!array->source) co_return NothingAttached(*array);
   const std::int64_t start = std::clamp<std::int64_t>(request.start(), 0, array->source->stop());
   std::int64_t next = start + kIndicesPerListing;
@@ -246,12 +261,38 @@ Answered<ListAttachedMethod> SourceService::ListAttached(const pb::ListAttachedR
   UPWELL_CO_LET(parts, co_await reader_.manifests().Find(attached, {start, next}));
   Answer<pb::ListAttachedResponse> answer;
   for (const Manifests::Part& part : parts) {
-    pb::ListAttachedResponse::File& file = *answer.message.add_files();
-    file.set_path(part->path());
-    file.set_start(part->start());
+    if (names_files) {
+      pb::ListAttachedResponse::File& file = *answer.message.add_files();
+      file.set_path(part->path());
+      file.set_start(part->start());
+    }
+    for (const std::string& place : request.places()) {
+      if (PartLiesIn(*part, place)) answer.message.add_files()->set_path(place);
+    }
     next = std::max(next, part->start() + part->shape(array->source->axis()));
   }
   answer.message.set_next(next < array->source->stop() ? next : 0);
+  co_return answer;
+}
+
+Answered<ListSourceUsersMethod> SourceService::ListUsers(const pb::ListSourceUsersRequest& request,
+                                                         const Call& call) {
+  UPWELL_CO_TRY(co_await barriers_.Pass());
+  UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
+  const Catalog& catalog = *log_.state().catalog;
+  const auto arrays = AttachedIn(catalog);
+  Answer<pb::ListSourceUsersResponse> answer;
+  auto next = arrays.upper_bound(ArrayId{request.after()});
+  for (; next != arrays.end() && answer.message.users_size() < kUsersPerListing; ++next) {
+    const auto& [id, array] = *next;
+    const std::string& name = catalog.LatestName(Raw(id), array->spec.name);
+    pb::ListSourceUsersResponse::User& user = *answer.message.add_users();
+    user.set_array(Raw(id));
+    if (rights.CheckReadFound(name).ok()) user.set_name(name);
+    user.set_stop(array->source->stop());
+    user.set_is_deleted(!catalog.Find(id));
+  }
+  answer.message.set_has_more(next != arrays.end());
   co_return answer;
 }
 

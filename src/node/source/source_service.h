@@ -31,6 +31,8 @@ class SourceService {
   Answered<CompareSourceMethod> Compare(const pb::CompareSourceRequest& request, const Call& call);
   Answered<ListAttachedMethod> ListAttached(const pb::ListAttachedRequest& request,
                                             const Call& call);
+  Answered<ListSourceUsersMethod> ListUsers(const pb::ListSourceUsersRequest& request,
+                                            const Call& call);
 
   // Takes the checksums that attaching had no time for, of this node's share of the chunks.
   Task<> Run(const NodeOptions& options);
