@@ -95,7 +95,10 @@ class Namespace:
             return Array(session, session.open_array(path))
         except NotFound:
             pass
-        return Group(session, Contents.fetch(session, path, levels=0).ref)
+        found = Contents.fetch(session, path, levels=0)
+        if found.lone:  # An array has just been given the name.
+            return Array(session, session.open_array(*found.arrays.values()))
+        return Group(session, found.ref)
 
     def list(self, *, hidden: bool = False) -> builtins.list[str]:
         """The names of all arrays below. Names that start with "." are hidden."""
@@ -144,7 +147,10 @@ class Namespace:
         self.delete(name)
 
     def __contains__(self, name: str) -> bool:
-        return exists(self._session, join(self._ref, name))
+        if (found := exists(self._session, join(self._ref, name))) or not self._ref:
+            return found
+        self._contents(levels=0)  # It raises if the group itself is gone.
+        return False
 
     def __iter__(self) -> Iterator[str]:
         """The names of the arrays and groups directly below."""

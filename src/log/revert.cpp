@@ -160,7 +160,12 @@ class Reverter {
                    name);
     }
     KeepCounters(*latest, *entry);
-    if (now && !WasWritten(then.id()) && DigestOf(*entry) == DigestOf(*now)) return {};
+    if (now && !WasWritten(then.id()) && DigestOf(*entry) == DigestOf(*now)) {
+      // A part for it may have been worked out from cells that are being undone.
+      entry->steps.withdrawals = {{0, state_.version}};
+      if (state_.level >= Level::kRelease06) draft_.Put(std::move(entry));
+      return {};
+    }
 
     // Whatever was planned, prepared or fetched before must be refused, as after a restart.
     entry->steps.restarts += 1 + std::max<std::int64_t>(BreadthOf(*latest) - BreadthOf(*entry), 0);
