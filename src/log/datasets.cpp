@@ -189,13 +189,9 @@ Result<Expiry> DatasetEditor::Settle(std::set<ArrayId> moved) {
       }
     }
   }
-  Expiry expiry;
-  if (draft_.state().level >= Level::kRelease06) {
-    moved.merge(publishing_);
-    expiry.first_kept = FirstKeptSteps(draft_.now(), moved);
-  } else {
-    expiry.first_kept = level5::FirstKeptSteps(draft_.now(), moved);
-  }
+  Expiry expiry{.first_kept = draft_.state().level >= Level::kRelease06
+                                  ? FirstKeptSteps(draft_.now(), moved, publishing_)
+                                  : level5::FirstKeptSteps(draft_.now(), moved)};
   expiring.insert(declaring.begin(), declaring.end());
   for (const std::string& group : expiring) {
     for (std::string& cycle : ExpiredCyclesOf(draft_.now(), group)) {

@@ -304,14 +304,13 @@ Status RefitWindows(CatalogDraft& draft, const std::vector<ArrayId>& reverted,
 }
 
 std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,
-                                               const std::set<ArrayId>& moved) {
+                                               const std::set<ArrayId>& moved,
+                                               const std::set<ArrayId>& publishing) {
   std::map<ArrayId, std::int64_t> first_kept;
   std::set<std::pair<std::string, std::string>> places, windows;  // Groups and dimensions.
   for (const ArrayId id : moved) {
     const auto array = catalog.Find(id);
-    if (!array) continue;
-    places.emplace(ParentOf(array->spec.name), array->spec.order);
-    if (array->retained_steps == 0) continue;
+    if (!array || array->retained_steps == 0) continue;
     if (const std::string* group = catalog.group_names().Get(array->window_group))
       windows.emplace(*group, array->spec.order);
     if (const std::int64_t first = FirstKept(*array, array->published);
@@ -320,6 +319,10 @@ std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,
     }
   }
   // An array with another window, or with none, may have been the last that a group awaited.
+  for (const ArrayId id : publishing) {
+    if (const auto array = catalog.Find(id))
+      places.emplace(ParentOf(array->spec.name), array->spec.order);
+  }
   const CatalogTree tree(catalog);
   Cover cover(tree);
   for (const auto& [place, dim] : places) {

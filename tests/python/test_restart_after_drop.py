@@ -59,8 +59,8 @@ def test_a_step_that_was_dropped_to_be_made_again_is_refused(run, dropped):
     assert run["time"][:].tolist() == HOURS
 
 
-@pytest.mark.parametrize("hour", [18, 21])
-def test_a_client_that_has_not_seen_the_drop_restarts_from_before_it(store, name, hour):
+@pytest.mark.parametrize(("hour", "step"), [(18, 3), (15, 3), (21, 4)])
+def test_a_client_that_has_not_seen_the_drop_restarts_from_before_it(store, name, hour, step):
     run = new_run(store, name)
     run.resize(time={"time": [24]})
     run.retain(1)
@@ -69,7 +69,8 @@ def test_a_client_that_has_not_seen_the_drop_restarts_from_before_it(store, name
     assert sst.dropped == [range(3)]
     run.drop(time=slice(0, 4))
     add(run, hour)
-    assert (run.latest(), run["time"][3], run["sst"].dropped) == (3, hour, [range(4)])
+    assert (run.latest(), run["time"][step], run["sst"].dropped) == (step, hour, [range(4)])
+    assert hours_shown(run) == [hour] * (step == 4)
 
 
 @pytest.mark.parametrize("labels", [HOURS, [0.0] * 6], ids=["times", "all zero"])
