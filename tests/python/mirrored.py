@@ -106,6 +106,15 @@ def check_no_half_step(seen, states):
             assert np.any(fits, axis=0).all(), (path, step, cells[step])
 
 
+def on_other_machines(monkeypatch, silent=False):
+    """Each export or mirror seems to have its own. A `silent` one renews as if it were paused."""
+    monkeypatch.setattr("upwell._files.claiming._machine", lambda: os.urandom(8).hex())
+    for name, value in (
+        {"RENEW_EVERY_S": 1e6, "LEASE_S": 0, "SILENCE_S": 0}.items() if silent else ()
+    ):
+        monkeypatch.setattr(f"upwell._files.claiming.{name}", value)
+
+
 class Killed(BaseException):
     pass
 

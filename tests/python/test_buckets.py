@@ -1,5 +1,6 @@
 """Exports and mirrors in a real S3 server. Starting it takes seconds, so each test does much."""
 
+import asyncio
 import contextlib
 import functools
 import itertools
@@ -11,10 +12,21 @@ import numpy as np
 import pytest
 import xarray as xr
 from harness import ROOT
-from mirrored import new_run, of_copy, of_source, play, s3_store, store_of, survives, watched
+from mirrored import (
+    new_run,
+    of_copy,
+    of_source,
+    on_other_machines,
+    play,
+    s3_store,
+    store_of,
+    survives,
+    watched,
+)
+from zarr.storage import ObjectStore
 
 import upwell
-from upwell._mirror import plain_zarr
+from upwell._files.bucket import Bucket
 
 sys.path.insert(0, str(ROOT / "benchmarks"))
 from support.s3_server import WEED, running_s3, warm_up
@@ -58,22 +70,72 @@ def test_a_mirror_follows_any_changes_and_kills(store, name, bucket, icechunk):
         upwell.mirror_files(root, target, icechunk=icechunk)
 
 
-def test_a_mirror_that_was_overtaken_has_its_old_cells_mended(store, name, bucket, monkeypatch):
-    run, target, copy_cells = new_run(store, name, 0), f"{bucket}/{name}", plain_zarr.copy_cells
+def amid_a_put(monkeypatch, rival):
+    """Holds up the next chunk's request until `rival` has returned."""
+    put, waiting = ObjectStore.set, [rival]
 
-    def pause(*arguments):
-        monkeypatch.undo()
+    async def held_up(*arguments):
+        if waiting:
+            await asyncio.to_thread(waiting.pop())
+        await put(*arguments)
+
+    monkeypatch.setattr(ObjectStore, "set", held_up)
+
+
+@pytest.mark.parametrize("write", [upwell.export_files, upwell.mirror_files])
+def test_a_second_writer_is_refused_while_the_first_runs(store, name, bucket, monkeypatch, write):
+    run, target = new_run(store, name, 0), f"{bucket}/{name}.zarr"
+
+    def rival():
+        with pytest.raises(FileExistsError, match=r"another \w+ is writing"):
+            write(run, target)
+
+    amid_a_put(monkeypatch, rival)
+    write(run, target)
+    np.testing.assert_equal(of_copy(store_of(target)), of_source(run))
+
+
+def test_a_mirror_that_was_overtaken_has_its_old_cells_mended(store, name, bucket, monkeypatch):
+    run, target = new_run(store, name, 0, chunks=(1, 3, 3)), f"{bucket}/{name}"
+
+    def rival():
         run["sst"][0] = 2
         upwell.mirror_files(run, target)
-        return copy_cells(*arguments)
 
     upwell.mirror_files(run, target)
     run["sst"][0] = 1
-    monkeypatch.setattr(plain_zarr, "copy_cells", pause)
+    on_other_machines(monkeypatch, silent=True)
+    amid_a_put(monkeypatch, rival)
     with pytest.raises(FileExistsError, match="another mirror"):
         upwell.mirror_files(run, target)
     upwell.mirror_files(run, target)
     np.testing.assert_equal(of_copy(store_of(target)), of_source(run))
+
+
+def test_an_export_that_was_overtaken_leaves_no_mixed_store(store, name, bucket, monkeypatch):
+    group, target = store.create_group(name), f"{bucket}/{name}.zarr"
+
+    def rival():
+        group["a"][:] = 2
+        upwell.export_files(group, target)
+
+    group.create_array("a", 2, "i4")[:] = 1
+    on_other_machines(monkeypatch, silent=True)
+    amid_a_put(monkeypatch, rival)
+    with pytest.raises(OSError, match="claim"):
+        upwell.export_files(group, target)
+    assert "zarr.json" not in keys(target)
+    upwell.export_files(group, target)
+    np.testing.assert_equal(of_copy(store_of(target)), of_source(group))
+
+
+def test_a_large_file_fits_the_parts_of_one_upload(bucket, tmp_path):
+    (file := tmp_path / "holes").touch()
+    os.truncate(file, size_bytes := 200 << 30)
+    with mock.patch.object(place := Bucket(f"{bucket}/large.nc"), "_s3") as s3:
+        place.put("", file)
+    file.unlink()
+    assert 10_000 * s3.put.call_args.kwargs.get("chunk_size", 5 << 20) >= size_bytes
 
 
 def test_exports(store, name, bucket, tmp_path):

@@ -5,9 +5,11 @@ import fcntl
 import os
 from pathlib import Path
 
+import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from mirrored import on_other_machines
 from xarray.testing import assert_equal
 
 import upwell
@@ -93,19 +95,64 @@ def test_without_locks_a_failed_export_goes_on(ocean, no_locks, monkeypatch):
     assert os.listdir() == ["out.zarr"]
 
 
-def test_without_locks_two_exports_share_no_folder(no_locks):
-    target = Path("out.zarr").absolute()
-    with placing.workplace(target) as first, placing.workplace(target) as second:
-        (first / "cells").touch()
-        assert not list(second.iterdir())
-    assert not os.listdir()
+def amid_export(monkeypatch, rival):
+    """Calls `rival` once the next export of `ocean` has written a block."""
+    monkeypatch.setattr(outgoing, "BLOCK_BYTES", 2 * 63 * 4)
+    read, waiting = outgoing.Outgoing.read, [rival]
+
+    def paused(source, box):
+        if box[0].start == 2 and waiting:
+            waiting.pop()()
+        return read(source, box)
+
+    monkeypatch.setattr(outgoing.Outgoing, "read", paused)
 
 
-def test_a_second_export_is_refused_while_the_first_runs(ocean):
-    with placing.workplace(Path("out.zarr").absolute()) as work:
+@pytest.mark.parametrize("is_elsewhere", [False, True])
+def test_a_second_export_is_refused_while_the_first_runs(ocean, monkeypatch, is_elsewhere):
+    def rival():
         with pytest.raises(FileExistsError, match="another export"):
             upwell.export_files(ocean, "out.zarr")
-        assert work.is_dir()
+
+    monkeypatch.setattr(fcntl, "flock", lambda *_: None)  # As where locks are each machine's own.
+    if is_elsewhere:
+        on_other_machines(monkeypatch)
+    amid_export(monkeypatch, rival)
+    upwell.export_files(ocean, "out.zarr", workers=1)
+    assert (zarr.open("out.zarr")[:] == ocean[:]).all()
+
+
+def test_an_export_that_was_taken_over_changes_nothing(ocean, monkeypatch):
+    def rival():
+        ocean[:] = -1
+        upwell.export_files(ocean, "out.zarr")
+
+    on_other_machines(monkeypatch, silent=True)
+    amid_export(monkeypatch, rival)
+    with pytest.raises(OSError, match="claim"):
+        upwell.export_files(ocean, "out.zarr", workers=1, replace=True)
+    assert (zarr.open("out.zarr")[:] == -1).all()
+
+
+def test_any_text_in_a_claim_is_waited_out(ocean, monkeypatch):
+    from upwell._files import claiming
+
+    monkeypatch.setattr(claiming, "SILENCE_S", 0)
+    random = np.random.default_rng(0)
+    for _ in range(20):
+        text = "".join(random.choice([*"-_1é ", "self", "9" * 30], random.integers(6)))
+        (claim := Path(".out.zarr.partial/claim")).mkdir(parents=True)
+        (claim / f"{claiming._machine()}-{text}").touch()
+        upwell.export_files(ocean, "out.zarr", replace=True)
+        assert os.listdir() == ["out.zarr"]
+
+
+@pytest.mark.parametrize("reserved", ["__a", "__g/a"])
+def test_zarr_gets_no_reserved_name(store, name, reserved):
+    store.create_array(f"{name}/{reserved}", 2, "i4")
+    for write in (upwell.export_files, upwell.mirror_files):
+        with pytest.raises(ValueError, match="Zarr reserves"):
+            write(store[name], "out.zarr")
 
 
 class Unlisted(zarr.storage.LocalStore):

@@ -305,7 +305,8 @@ def test_a_resumed_zarr_export_does_not_take_the_page_cache_for_the_disk(ocean, 
     def drop_cached_pages(descriptor, offset, size, advice):
         if advice == os.POSIX_FADV_DONTNEED and os.fstat(descriptor).st_ino in unwritten:
             unwritten.clear()
-            chunk.write_bytes(bytes(chunk.stat().st_size))
+            file = Path(f"/proc/self/fd/{descriptor}")
+            file.write_bytes(bytes(file.stat().st_size))
 
     monkeypatch.setattr(os, "posix_fadvise", drop_cached_pages)
     upwell.export_files(ocean, "out.zarr")

@@ -6,9 +6,11 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
+from zarr.abc.buffer import Buffer
 from zarr.storage import ObjectStore, StorePath
 
 from upwell._extras import from_extra
+from upwell._files.claiming import Fence
 from upwell._files.remote import BUCKET_SCHEME
 
 with from_extra("s3"):
@@ -21,6 +23,23 @@ _KEY_VARIABLES = (
     "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
     "AWS_CONTAINER_CREDENTIALS_FULL_URI",
 )
+_KEYS_PER_DELETE = 1000
+_MAX_PARTS = 10_000  # Of one upload.
+_LEAST_PART_BYTES = 5 << 20
+
+
+class _Cells(ObjectStore[S3Store]):
+    def __init__(self, s3: S3Store, bucket: "Bucket") -> None:
+        super().__init__(s3)
+        self._bucket = bucket
+
+    async def set(self, key: str, value: Buffer) -> None:
+        with self._bucket.fence():
+            await super().set(key, value)
+
+    async def delete(self, key: str) -> None:
+        with self._bucket.fence():
+            await super().delete(key)
 
 
 class Bucket:
@@ -41,7 +60,8 @@ class Bucket:
             self._s3 = S3Store(
                 self.name, region=self.region, client_options={"allow_http": True}, **where
             )
-        self.root = StorePath(ObjectStore(self._s3), self.prefix)
+        self.root = StorePath(_Cells(self._s3, self), self.prefix)
+        self.fence: Fence = contextlib.nullcontext
 
     def __str__(self) -> str:
         return self.url
@@ -78,7 +98,10 @@ class Bucket:
         return None
 
     def put(self, key: str, data: bytes | Path) -> None:
-        self._s3.put(self._path(key), data)
+        size_bytes = data.stat().st_size if isinstance(data, Path) else len(data)
+        part_bytes = max(_LEAST_PART_BYTES, size_bytes // _MAX_PARTS + 1)
+        with self.fence():
+            self._s3.put(self._path(key), data, chunk_size=part_bytes)
 
     def swap(self, key: str, tag: str | None, data: bytes) -> str | None:
         """Puts it only if the object has that tag, or for None is missing. Gives the new tag."""
@@ -89,13 +112,19 @@ class Bucket:
             found = self.get(key)  # The answer to an earlier try may have been lost.
             return found[1] if found and found[0] == data else None
 
+    def slot(self, key: str) -> "BucketSlot":
+        return BucketSlot(f"{self}/{key}")
+
     def copy(self, key: str, to: "Bucket") -> None:
         """Within one bucket."""
-        self._s3.copy(self._path(key), to._path(key))
+        with to.fence():
+            self._s3.copy(self._path(key), to._path(key))
 
     def delete(self, keys: Iterable[str]) -> None:
-        if paths := [*map(self._path, keys)]:
-            self._s3.delete(paths)
+        paths = [*map(self._path, keys)]
+        for start in range(0, len(paths), _KEYS_PER_DELETE):
+            with self.fence():
+                self._s3.delete(paths[start : start + _KEYS_PER_DELETE])
 
     def delete_all(self, key: str) -> None:
         """All below it, or else the object itself."""
@@ -103,3 +132,28 @@ class Bucket:
 
     def settle(self) -> None:
         """Each request is durable once it has been answered."""
+
+
+class BucketSlot:
+    """The object that holds a claim."""
+
+    def __init__(self, url: str) -> None:
+        self._object = Bucket(url)
+
+    def _get(self) -> tuple[str | None, str | None]:
+        with self._object.errors():
+            found = self._object.get("")
+        return (found[0].decode("latin-1"), found[1]) if found else (None, None)
+
+    def read(self) -> str | None:
+        return self._get()[0]
+
+    def swap(self, old: str | None, new: str | None) -> bool:
+        """A deletion has no condition. If it hits a rival's claim, that rival fails."""
+        text, tag = (None, None) if old is None else self._get()
+        if text != old:
+            return False
+        with self._object.errors():
+            if new is None:
+                self._object.delete([""])
+            return new is None or self._object.swap("", tag, new.encode()) is not None

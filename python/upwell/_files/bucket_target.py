@@ -1,14 +1,17 @@
 """Exports to S3, which cannot rename. A store there opens once its metadata is put, at the end."""
 
+import contextlib
+import hashlib
 import tempfile
-from collections.abc import Generator, Mapping
+from collections.abc import Callable, Generator, Iterator, Mapping
 from concurrent.futures import Executor
 from pathlib import Path
 
 from upwell._blocks import in_order
 from upwell._catalog import Contents
 from upwell._files import netcdf_target, zarr_target
-from upwell._files.bucket import Bucket
+from upwell._files.bucket import Bucket, BucketSlot
+from upwell._files.claiming import Claim
 from upwell._files.finding import METADATA_FILES
 from upwell._files.outgoing import Outgoing
 
@@ -32,11 +35,45 @@ def is_taken(target: Bucket) -> bool:
     return False
 
 
+def _beside(target: Bucket, suffix: str) -> str:
+    folder, _, name = target.url.rpartition("/")
+    return f"{folder}/.{name}.{suffix}"
+
+
+def _reopen(target: Bucket, slot: BucketSlot) -> None:
+    """Stops a rival, and makes its store an unfinished one, which the next export will compare."""
+    while (text := slot.read()) is not None and not slot.swap(text, None):
+        pass
+    if top := target.get(key := zarr_target.key_of("")):
+        target.put(_MARK, hashlib.sha256(top[0]).hexdigest().encode())
+        target.delete([key])
+
+
+@contextlib.contextmanager
+def claimed(target: Bucket) -> Iterator[None]:
+    """No write may be under way when the block ends."""
+    with Claim(slot := BucketSlot(_beside(target, "claim")), "export", target) as claim:
+        target.fence = claim.fence
+        try:
+            yield
+            claim.renew()
+        finally:
+            target.fence = contextlib.nullcontext
+            if claim.may_have_strayed():
+                _reopen(target, slot)
+
+
 def write_netcdf(
-    target: Bucket, root: Contents, arrays: Mapping[str, Outgoing], pool: Executor, window: int
+    target: Bucket,
+    root: Contents,
+    arrays: Mapping[str, Outgoing],
+    pool: Executor,
+    window: int,
+    check: Callable[[], None],
 ) -> Generator[int, None, None]:
     with tempfile.TemporaryDirectory(prefix="upwell-") as work:
         yield from netcdf_target.write(Path(work), root, arrays, pool, window)
+        check()
         target.put("", Path(work, "data"))
 
 
@@ -52,11 +89,17 @@ def _clear(place: Bucket) -> None:
 
 
 def write_zarr(
-    target: Bucket, root: Contents, arrays: Mapping[str, Outgoing], pool: Executor, window: int
+    target: Bucket,
+    root: Contents,
+    arrays: Mapping[str, Outgoing],
+    pool: Executor,
+    window: int,
+    check: Callable[[], None],
 ) -> Generator[int, None, None]:
-    """The cells that are to replace a store are gathered beside it, and then copied by S3."""
-    layout, (folder, _, name) = zarr_target.Layout(root, arrays), target.url.rpartition("/")
-    beside = Bucket(f"{folder}/.{name}.partial")
+    """The cells that are to replace a store are gathered beside it, and then copied by S3.
+    `check` raises if the store may not be replaced."""
+    layout, beside = zarr_target.Layout(root, arrays), Bucket(_beside(target, "partial"))
+    beside.fence = target.fence
     place = beside if _has_metadata(target) else target
     _check_unused(place)
     mark = place.get(_MARK)
@@ -65,6 +108,7 @@ def write_zarr(
         place.put(_MARK, layout.digest.encode())
     yield from layout.copy_cells(place.root, resumed, pool, window)
     if place is beside:
+        check()
         _clear(target)
         chunks = ((key, target) for key in beside.listed() if key != _MARK)
         yield from (0 for _ in in_order(pool, beside.copy, chunks, window))

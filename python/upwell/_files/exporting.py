@@ -46,10 +46,11 @@ def _to_path(path: Path, source: Array | Group, replace: bool) -> _Writer:
     write = zarr_target.write if path.suffix.lower() == ".zarr" else netcdf_target.write
 
     def run(root: Contents, arrays: Mapping[str, Outgoing], workers: int, bar: Any) -> None:
-        with placing.workplace(path) as work, threads(workers) as pool:
+        with placing.workplace(path) as (work, claim), threads(workers) as pool:
             _count(write(work, root, arrays, pool, 2 * workers), bar)
             placing.sync_tree(work / "data", pool, 2 * workers)
             _check_path(path, source, replace)
+            claim.renew()
             placing.put_in_place(work / "data", path)
 
     return run
@@ -60,16 +61,21 @@ def _to_bucket(url: str, source: Array | Group, replace: bool) -> _Writer:
 
     if not (target := bucket.Bucket(url)).prefix:
         raise ValueError(f"{url} is a whole bucket; add a name, as in {target}/ocean.zarr")
-    with target.errors():
+
+    def check() -> None:
         if bucket_target.is_taken(target):
             _check_may_replace(target, replace)
             Guard(source._session, str(target)).check_removable(target.listed())
+
+    with target.errors():
+        check()
     is_zarr = target.url.lower().endswith(".zarr")
     write = bucket_target.write_zarr if is_zarr else bucket_target.write_netcdf
 
     def run(root: Contents, arrays: Mapping[str, Outgoing], workers: int, bar: Any) -> None:
-        with target.errors(), threads(workers) as pool:
-            _count(write(target, root, arrays, pool, 2 * workers), bar)
+        with target.errors(), bucket_target.claimed(target), threads(workers) as pool:
+            check()
+            _count(write(target, root, arrays, pool, 2 * workers, check), bar)
 
     return run
 

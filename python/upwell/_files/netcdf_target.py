@@ -267,6 +267,8 @@ def _write(
     for stale in work.glob("*.log"):
         stale.unlink()
     sync(work)  # Or after a power loss, the list might vouch for a file that has been opened since.
+    if not written:  # An export that was taken over may still have it open.
+        data.unlink(missing_ok=True)
     with _without_chunk_caches():
         file = netCDF4.Dataset(data, "a" if written else "w", format="NETCDF4")
     between_writes = False

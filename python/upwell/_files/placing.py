@@ -2,26 +2,18 @@
 
 import contextlib
 import ctypes
-import errno
-import fcntl
 import os
 import secrets
 import shutil
-import tempfile
 import warnings
 from collections.abc import Iterator
 from concurrent.futures import Executor
 from pathlib import Path
 
 from upwell._blocks import in_order
+from upwell._files.claiming import Claim, FolderSlot
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
-NO_LOCKS = (
-    errno.ENOSYS,
-    errno.ENOLCK,
-    errno.EOPNOTSUPP,
-    524,
-)  # The last is the kernel's ENOTSUPP.
 
 
 def sync(path: str | Path) -> None:
@@ -62,10 +54,6 @@ def _beside(target: Path, suffix: str) -> Path:
     return target.with_name(f".{target.name}.{suffix}")
 
 
-def _unique_beside(target: Path) -> Path:
-    return _beside(target, secrets.token_hex(3) + "~")
-
-
 def _remove(path: Path) -> None:
     if path.is_dir() and not path.is_symlink():
         shutil.rmtree(path)
@@ -81,85 +69,45 @@ def _restore(folder: Path, target: Path) -> None:
         sync(target.parent)
 
 
-def _has_locks(directory: Path) -> bool:
-    """Lustre may be mounted without them, and Cray's DVS has none."""
-    with tempfile.TemporaryFile(dir=directory) as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except OSError as error:
-            if error.errno not in NO_LOCKS:
-                raise
-            return False
-    return True
+def _inherit(shared: Path, folder: Path, target: Path) -> None:
+    """Renames what earlier exports have left, so that one which wakes cannot reach it."""
+    for left in list(shared.glob("*~")):
+        _remove(folder)
+        left.rename(folder)
+        _restore(folder, target)
+    for name in ("old", "new"):
+        _remove(folder / name)
+    (folder / "work").mkdir(parents=True, exist_ok=True)
+    _forget_cached(folder / "work")
+
+
+def _discard(folder: Path, target: Path) -> None:
+    shutil.rmtree(folder, ignore_errors=True)
+    if folder.exists():  # On NFS, a reader may have a file of the replaced store open.
+        rubbish = folder.rename(_beside(target, folder.name))
+        warnings.warn(f"cannot remove {rubbish}, which is not needed", stacklevel=1)
 
 
 @contextlib.contextmanager
-def _locked_folder(target: Path) -> Iterator[Path]:
-    """All exports to `target` use it in turn."""
-    folder = _beside(target, "partial")
-    folder.mkdir(exist_ok=True)
-    with (folder / "lock").open("w") as lock:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            # An export that has just ended has taken its folder away, with the file that was open.
-            is_ours = os.path.samestat(os.fstat(lock.fileno()), os.stat(folder / "lock"))
-        except (BlockingIOError, FileNotFoundError):
-            is_ours = False
-        if not is_ours:
-            raise FileExistsError(f"another export is writing {target}")
-        yield folder
-
-
-@contextlib.contextmanager
-def _own_folder(target: Path) -> Iterator[Path]:
-    """Without locks, nothing tells a dead export from a slow one. So each has a folder of its own,
-    and takes over only one that a failed export has put aside."""
-    folder, aside = _unique_beside(target), _beside(target, "stopped")
-    try:
-        aside.rename(folder)
-    except FileNotFoundError:
-        folder.mkdir()
-    try:
-        yield folder
-    finally:
-        with contextlib.suppress(OSError):  # It is gone, or another lies there.
-            folder.rename(aside)
-
-
-@contextlib.contextmanager
-def workplace(target: Path) -> Iterator[Path]:
+def workplace(target: Path) -> Iterator[tuple[Path, Claim]]:
     """A folder beside `target` that is this export's alone. It stays after a failure, unless that
-    is a ValueError, which a second run would meet again."""
-    claim = _locked_folder if _has_locks(target.parent) else _own_folder
-    rubbish = _unique_beside(target)
-
-    def discard() -> None:
-        """NFS removes no folder while a file in it is open, so the last step waits for the lock."""
-        for name in ("work", "old", "new"):
-            with contextlib.suppress(OSError):
-                _remove(folder / name)
-        folder.rename(rubbish)
-
+    is a ValueError, which a second run would meet again. Renew the claim before trusting it."""
+    shared = _beside(target, "partial")
+    folder = shared / f"{secrets.token_hex(8)}~"
     try:
-        with claim(target) as folder:
-            _restore(folder, target)
-            for name in ("old", "new"):
-                _remove(folder / name)
-            (folder / "work").mkdir(exist_ok=True)
-            _forget_cached(folder / "work")
+        with Claim(FolderSlot(shared / "claim"), "export", target) as claim:
+            _inherit(shared, folder, target)
             try:
-                yield folder / "work"
+                yield folder / "work", claim
             except BaseException as error:
                 _restore(folder, target)
                 if type(error) is ValueError:
-                    discard()
+                    _discard(folder, target)
                 raise
-            discard()
+            _discard(folder, target)
     finally:
-        try:
-            _remove(rubbish)
-        except OSError as error:  # A reader may have a file of the replaced store open.
-            warnings.warn(f"cannot remove {rubbish}, which is not needed: {error}", stacklevel=1)
+        with contextlib.suppress(OSError):  # It holds work to go on with, or a rival's claim.
+            shared.rmdir()
 
 
 def _exchange(first: Path, second: Path) -> bool:

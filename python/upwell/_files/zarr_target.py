@@ -115,6 +115,13 @@ def check_name(path: str) -> None:
         raise ValueError(f"Zarr cannot hold the name {path!r}; rename it, or export to netCDF")
 
 
+def check_unreserved(path: str) -> None:
+    """zarr-python takes these names, but readers that heed the specification do not."""
+    check_name(path)
+    if (name := path.rpartition("/")[2]).startswith("__") or set(name) == {"."}:
+        raise ValueError(f"Zarr reserves the name {path!r}; rename it, or export to netCDF")
+
+
 @functools.lru_cache(MAX_REMEMBERED_FORMS)
 def _bare_form(dtype: Any, fill: bytes, fill_dtype: np.dtype[Any]) -> Any:
     """As zarr writes it, which takes a millisecond."""
@@ -238,6 +245,8 @@ class Layout:
             for path, source in arrays.items()
         }
         self._arrays, self.documents = arrays, tree_documents(group_attributes(root), documents)
+        for path in self.documents:
+            check_unreserved(path)
         self.digest = hashlib.sha256(encoded(self.documents[""])).hexdigest()
 
     def copy_cells(

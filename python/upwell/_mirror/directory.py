@@ -2,10 +2,7 @@
 
 import asyncio
 import contextlib
-import errno
-import fcntl
 import hashlib
-import os
 import shutil
 import uuid
 from collections.abc import Iterable, Iterator
@@ -16,6 +13,7 @@ from zarr.abc.buffer import Buffer
 from zarr.storage import LocalStore, StorePath
 
 from upwell._files import placing
+from upwell._files.claiming import Fence, FolderSlot
 
 
 class _Cells(LocalStore):
@@ -39,28 +37,19 @@ class Directory:
         self.path, self._scratch = path, path / scratch
         self._unsettled = {path}
         self.root = StorePath(_Cells(self))
+        self.fence: Fence = contextlib.nullcontext
 
     def __str__(self) -> str:
         return str(self.path)
 
-    @contextlib.contextmanager
-    def locked(self) -> Iterator[None]:
+    def create(self) -> None:
         if not self.path.parent.is_dir():
             raise FileNotFoundError(f"there is no directory {self.path.parent}")
         self.path.mkdir(exist_ok=True)
-        descriptor = os.open(self.path, os.O_RDONLY)
-        try:
-            try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise FileExistsError(f"another mirror is writing {self}") from None
-            except OSError as error:  # The ledger then finds a rival out, as it does in S3.
-                if error.errno not in (*placing.NO_LOCKS, errno.EBADF):
-                    raise
-            placing.sync(self.path.parent)
-            yield
-        finally:
-            os.close(descriptor)
+        placing.sync(self.path.parent)
+
+    def slot(self, key: str) -> FolderSlot:
+        return FolderSlot(self.path / key)
 
     def _leftovers(self) -> set[Path]:
         return set(self._scratch.glob("*.partial"))
@@ -82,8 +71,9 @@ class Directory:
         try:
             partial.write_bytes(data)
             placing.sync(partial)
-            path.parent.mkdir(parents=True, exist_ok=True)
-            partial.replace(path)
+            with self.fence():
+                path.parent.mkdir(parents=True, exist_ok=True)
+                partial.replace(path)
         finally:
             partial.unlink(missing_ok=True)
         self._unsettled.add(path.parent)
@@ -97,13 +87,18 @@ class Directory:
 
     def delete(self, keys: Iterable[str]) -> None:
         for path in [self.path / key for key in keys]:
-            with contextlib.suppress(FileNotFoundError, NotADirectoryError, IsADirectoryError):
+            with (
+                self.fence(),
+                contextlib.suppress(FileNotFoundError, NotADirectoryError, IsADirectoryError),
+            ):
                 path.unlink()
             self._unsettled.add(path.parent)
 
     def delete_all(self, key: str) -> None:
         if (self.path / key).is_dir():
-            shutil.rmtree(self.path / key)
+            self.delete(self.listed(key))
+            with self.fence():
+                shutil.rmtree(self.path / key)
         self.delete([key])
 
     def settle(self) -> None:

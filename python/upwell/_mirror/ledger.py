@@ -20,6 +20,7 @@ Place: TypeAlias = "Bucket | Directory"
 
 FOLDER = ".upwell-mirror"
 _KEY = f"{FOLDER}/ledger.json"
+CLAIM_KEY = f"{FOLDER}/claim"
 _FORMAT = 1
 
 
@@ -109,7 +110,7 @@ class Book:
     def _read(self) -> tuple[str, Ledger]:
         self._tag = None
         if not (found := self._place.get(_KEY)):
-            if any(self._place.listed()):
+            if any(not key.startswith(CLAIM_KEY) for key in self._place.listed()):
                 raise FileExistsError(f"{self._place} is neither empty nor a mirror; pick another")
             return self._run, Ledger()
         try:
@@ -134,20 +135,24 @@ class Book:
         self._tag = self._place.swap(_KEY, self._tag, data)
         return self._tag is not None
 
-    def _give_way(self) -> FileExistsError:
+    def give_way(self) -> FileExistsError:
         """This run may have put older cells over a rival's, so it has the next update check all."""
         while self._unfinished and not self._swap(self._read()[1].spoiled_by(self._unfinished)):
             pass
         return FileExistsError(f"another mirror is writing {self._place}; run only one")
 
+    def check_owner(self) -> None:
+        """Raises as `load` does, and writes nothing."""
+        self._read()
+
     def load(self) -> Ledger:
         """Raises FileExistsError unless the place is empty or this mirror's."""
         run, ledger = self._read()
         if self._unfinished and run != self._run:
-            raise self._give_way()
+            raise self.give_way()
         return ledger
 
     def store(self, ledger: Ledger, *, finished: bool) -> None:
         if not self._swap(ledger):
-            raise self._give_way()
+            raise self.give_way()
         self._unfinished = None if finished else ledger

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 from upwell import _native
 from upwell._catalog import Contents
+from upwell._files.claiming import Claim
 from upwell._files.gathering import gather, gathered
 from upwell._files.remote import BUCKET_SCHEME
 from upwell._files.sparing import Guard
@@ -17,7 +18,7 @@ from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._mirror.directory import Directory
 from upwell._mirror.forms import Form
-from upwell._mirror.ledger import FOLDER, Book, Ledger, Place
+from upwell._mirror.ledger import CLAIM_KEY, FOLDER, Book, Ledger, Place
 from upwell._mirror.plain_zarr import PlainZarr
 from upwell._mirror.planning import Plan, kept_arrays
 from upwell._mirror.showing import Showing
@@ -51,6 +52,7 @@ class Mirror:
         self._book = Book(place, cluster, self._name, self._target.kind)
         real = place.path.resolve() if isinstance(place, Directory) else place
         self._guard = Guard(self._session, str(real))
+        self.claim = Claim(place.slot(CLAIM_KEY), "mirror", place)
         self._ledger: Ledger | None = None  # As the last update left it, if that ended well.
         self._forms: dict[Any, Form] = {}
         self._quiet_at = 0  # A version at which there was nothing to do.
@@ -74,10 +76,30 @@ class Mirror:
             )
         return Plan(showing, old, now, written)
 
+    @contextlib.contextmanager
+    def _claimed(self) -> Iterator[None]:
+        """A directory stays claimed afterwards. In S3, renewals would cost requests all day."""
+        place = self._place
+        with contextlib.ExitStack() as stack:
+            if not isinstance(place, Directory):
+                stack.enter_context(place.errors())
+                stack.callback(self.claim.release)
+            if self._ledger is None:  # Somebody else's place does not even get a claim.
+                self._book.check_owner()
+            self._ledger = None
+            self.claim.take()
+            place.fence = self.claim.fence
+            try:
+                yield
+            finally:
+                place.fence = contextlib.nullcontext
+                if self.claim.may_have_strayed():
+                    self._book.give_way()
+
     def update(self, recheck: bool = False) -> Plan:
         """Makes the copy show one version, which has every change acknowledged before the call."""
-        self._ledger, place = None, self._place
-        with contextlib.nullcontext() if isinstance(place, Directory) else place.errors():
+        place = self._place
+        with self._claimed():
             old = self._book.load().doubted() if recheck else self._book.load()
             self._target.check(old)
             now = _native.log_place(self._session.client)
@@ -122,15 +144,13 @@ class Mirror:
                 time.sleep(retry_pause_s := min(2 * retry_pause_s, LONGEST_RETRY_PAUSE_S))
 
 
-@contextlib.contextmanager
-def opened(target: str | os.PathLike[str]) -> Iterator[Place]:
+def _opened(target: str | os.PathLike[str]) -> Place:
     if str(target).startswith(BUCKET_SCHEME):
         from upwell._files.bucket import Bucket
 
-        yield Bucket(str(target))
-    else:
-        with (directory := Directory(Path(target).expanduser().absolute(), FOLDER)).locked():
-            yield directory
+        return Bucket(str(target))
+    (directory := Directory(Path(target).expanduser().absolute(), FOLDER)).create()
+    return directory
 
 
 def mirror_files(
@@ -154,8 +174,8 @@ def mirror_files(
         raise TypeError(f"only a group can be mirrored, not {source!r}; export an array")
     if source._session.snapshot is not None or source._session.endpoint.viewer:
         raise ValueError("a snapshot or an archive never changes; export it")
-    with opened(target) as place:
-        mirror = Mirror(source, place, icechunk, unpublished, workers)
+    mirror = Mirror(source, _opened(target), icechunk, unpublished, workers)
+    try:
         for name in mirror.update(recheck).showing.idle:
             _log.warning(
                 "%r has published no step, so the copy has none; publish, or pass --unpublished",
@@ -163,3 +183,5 @@ def mirror_files(
             )
         if follow:
             mirror.follow()
+    finally:
+        mirror.claim.release()

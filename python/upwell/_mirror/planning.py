@@ -82,7 +82,7 @@ class Plan:
         digests: dict[str, str] = {}
         children: dict[str, dict[str, str]] = {at: {} for at in groups}
         for path in sorted([*entries, *groups], reverse=True):
-            zarr_target.check_name(path)
+            zarr_target.check_unreserved(path)
             if entry := entries.get(path):
                 facts: list[Any] = [
                     self.showing.arrays[path].form.digest,
