@@ -25,8 +25,12 @@ std::vector<std::string> PausedRetention(const Catalog& catalog, const Rights& r
     const Declarations declared = DeclarationsIn(*catalog.groups.at(group));
     if (declared.retained_cycles > 0 && !declared.cycles)
       notes.push_back(fmt::format("the cycles of '{}' do not expire until set_cycles", group));
-    if (AwaitsMembers(catalog, group))
+    if (AwaitsMembers(catalog, group)) {
       notes.push_back(fmt::format("the window of '{}' does not move until set_members", group));
+    } else if (AwaitsOtherWindows(catalog, group)) {
+      notes.push_back(fmt::format(
+          "the window of '{}' waits for all of its inner groups until set_members", group));
+    }
   }
   return notes;
 }

@@ -14,7 +14,7 @@ struct Expiry {
   std::set<std::string> cycles = {};
 };
 
-// In plain words, each retention from before level 5 that frees nothing until somebody declares
+// In plain words, each retention from before level 5 that may free nothing until somebody declares
 // what it covers.
 std::vector<std::string> PausedRetention(const Catalog& catalog, const Rights& rights);
 

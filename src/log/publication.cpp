@@ -14,9 +14,12 @@ namespace {
 struct Attendance {
   std::set<std::string> covering;  // Their calls cover a variable.
   std::set<std::string> holding;   // A variable that the asked group covers lies in or below them.
+  // With each other dimension that orders one of their variables.
+  std::set<std::pair<std::string, std::string>> ordered;
 };
 
-// A count says how many of a cycle's members run, so a further group that fits is not awaited.
+// A count says how many of a cycle's members run, so a further group that fits is not awaited. Nor
+// is a member whose own steps run along another dimension.
 std::string LackIn(const std::string& group, const Declarations& declared, Cover& cover,
                    const Attendance& attendance) {
   const std::int64_t count = declared.cycle_member_count;
@@ -26,7 +29,8 @@ std::string LackIn(const std::string& group, const Declarations& declared, Cover
   if (present < count)
     return fmt::format("{} of the {} members of '{}' have variables", present, count, group);
   for (const std::string& member : cover.MembersOf(group)) {
-    if (!attendance.holding.contains(member) && !std::ranges::binary_search(counted, member))
+    if (!attendance.holding.contains(member) && !std::ranges::binary_search(counted, member) &&
+        !attendance.ordered.contains({member, cover.StepsDimOf(member)}))
       return fmt::format("the member '{}' has no variable with steps", member);
   }
   return "";
@@ -71,9 +75,12 @@ Publication::Publication(const GroupTree& tree, const DatasetSpec& dataset,
   Cover cover(tree);
   const std::set<std::string> step_labels = StepLabels(dataset, dim);
   const std::set<std::string> labels = AllLabels(dataset);
+  Attendance attendance;
   std::map<std::string, std::vector<Array>> by_group;
   for (std::size_t i = 0; i < arrays.size(); ++i) {
     const ArraySpec& spec = dataset.arrays[i];
+    if (spec.order != dim && !labels.contains(spec.name))
+      attendance.ordered.emplace(ParentOf(spec.name), spec.order);
     if (spec.scalar || std::ranges::count(spec.dims, dim) == 0) continue;
     Array& array = by_group[ParentOf(spec.name)].emplace_back(std::move(arrays[i]));
     if (step_labels.contains(spec.name)) array.role = Role::kLabel;
@@ -82,7 +89,6 @@ Publication::Publication(const GroupTree& tree, const DatasetSpec& dataset,
         array.is_ordered && array.role != Role::kLabel && !labels.contains(spec.name);
   }
 
-  Attendance attendance;
   std::map<std::string, bool> leading;       // By covered group.
   std::set<std::string> involved = {group};  // The groups that cover one of its variables.
   for (const auto& [parent, own] : by_group) {

@@ -232,6 +232,15 @@ bool AwaitsMembers(const Catalog& catalog, const std::string& group) {
   });
 }
 
+bool AwaitsOtherWindows(const Catalog& catalog, const std::string& group) {
+  const Declarations declared = DeclarationsIn(*catalog.groups.at(group));
+  if (!declared.members_are_inferred || declared.retained_steps.value_or(0) == 0) return false;
+  const CatalogTree tree(catalog);
+  return std::ranges::any_of(Cover(tree).MembersOf(group), [&](const std::string& member) {
+    return catalog.groups.at(member)->contains(kSharedWindowKey);
+  });
+}
+
 void ShareNearestWindow(const Catalog& catalog, ArrayEntry& array) {
   const auto* group = catalog.groups.Get(WindowGroupOf(catalog, array.spec.name));
   const Declarations declared = group != nullptr ? DeclarationsIn(**group) : Declarations();

@@ -61,6 +61,10 @@ Status RefitWindows(CatalogDraft& draft, const std::vector<ArrayId>& reverted,
 // since level 4 would have waited for that one too.
 bool AwaitsMembers(const Catalog& catalog, const std::string& group);
 
+// Whether its window waits for a member that has another, and that nobody has confirmed. Level 4
+// did not wait for such a group, which may be a climatology.
+bool AwaitsOtherWindows(const Catalog& catalog, const std::string& group);
+
 // The first step that each array keeps, in the windows of the `moved` arrays and in those that wait
 // for the `publishing` ones. A group's window ends at the newest step of its `Publication`.
 std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,

@@ -17,6 +17,13 @@ SEEN = json.loads(subprocess.check_output(["tar", "-xOf", BUNDLE, "seen.json"]))
 ARCHIVED = ROOTS[0]
 # Their windows keep more than they did in 0.4.0, until their members are declared.
 KEEP_MORE = {"NewMember", "NewMemberBeforeTheStart", "RenamedMember"}
+# In 0.4.0, these windows of so many steps passed over the members that had another window.
+WAIT_LONGER = {
+    "Window": 3,
+    "MembersWithWindows": 3,
+    "SlowMemberKeepsAll": 2,
+    "ClimatologyBesideMembers": 3,
+}
 
 
 def stored_cluster(directory):
@@ -54,12 +61,16 @@ def assert_goes_on(db, root, name):
     """It has every step that 0.4.0 had after the same calls, and as a rule no other."""
     story = STORIES[name](db, root)
     for turn, then in zip(TURNS, SEEN["turns"][story.path], strict=True):
+        before = look(db, story.path)
         story.go_on(turn)
         now = look(db, story.path)
         for path, array in then.items():
             assert array["cells"].items() <= now[path]["cells"].items(), (turn, path, now[path])
             assert now[path]["latest"] == array["latest"], (turn, path)
-            if name not in KEEP_MORE:
+            if name in WAIT_LONGER and story.group[path].retained_steps == WAIT_LONGER[name]:
+                behind = range(story.group.latest() + 1 - WAIT_LONGER[name])
+                assert now[path]["dropped"] == sorted({*before[path]["dropped"], *behind})
+            elif name not in KEEP_MORE:
                 assert now[path] == array, (turn, path)
 
 
@@ -124,3 +135,13 @@ def test_cycles_pause_until_they_are_declared(stored):
         assert list(story.group) == [DAYS[0], *DAYS[3:5], "static"]  # The first was restored.
         run(story.group, DAYS[5], 2, day=DAYS[5])
         assert list(story.group) == [DAYS[0], *DAYS[4:6], "static"]
+
+
+def test_a_window_that_waits_for_a_climatology_is_reported(stored):
+    stored.up()
+    story = STORIES["ClimatologyBesideMembers"](stored.connect(), ARCHIVED)
+    for turn in TURNS:
+        story.go_on(turn)
+    assert f"'{story.path}' waits for all" in stored.run("status", check=False).stdout
+    story.group.set_members("m*")
+    assert look(story.db, story.path) == SEEN["turns"][story.path][-1]
