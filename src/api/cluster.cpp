@@ -43,16 +43,18 @@ Task<Result<std::shared_ptr<Reader>>> OpenByInfo(Client& client, const ArrayInfo
 }
 
 Task<Result<AdminProgress>> AdministerAfter(Client& client, Duration pause,
-                                            pb::AdminRequest& request) {
+                                            pb::AdminRequest& request, const AdminProgress& last) {
   co_await Sleep(pause);
-  co_return co_await Administer(client, request);
+  co_return co_await Administer(client, request, last);
 }
 
 // Comes back to the caller's thread between requests, so that `progress` runs there.
 Status AdministerToEnd(const Cluster::State& cluster, pb::AdminRequest request,
                        const Cluster::Progress& progress) {
+  AdminProgress last;
   for (Duration pause{};; pause = kAdminPollPeriod) {
-    UPWELL_LET(state, cluster.Run(AdministerAfter, pause, request));
+    UPWELL_LET(state, cluster.Run(AdministerAfter, pause, request, last));
+    last = state;
     if (progress) progress(state.shards_left);
     if (state.done) return {};
     if (cluster.interrupted && cluster.interrupted()) {

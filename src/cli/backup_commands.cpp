@@ -23,12 +23,15 @@ constexpr Duration kFlushPatience = 10min;
 Task<Status> FlushFirst(Client& client, const Progress& progress) {
   pb::AdminRequest request;
   request.set_flush(true);
-  std::int64_t shards_left = -1;
-  for (MonotonicTime moved = Now(); Now() - moved < kFlushPatience;) {
-    UPWELL_CO_LET(flush, co_await Administer(client, request));
-    if (flush.done) co_return Status();
-    if (std::exchange(shards_left, flush.shards_left) != shards_left) moved = Now();
-    progress.Show(fmt::format("archiving, {} left", Count(shards_left, "shard")));
+  for (AdminProgress last; last.moved_at == kNever || Now() - last.moved_at < kFlushPatience;) {
+    const Result<AdminProgress> flush = co_await Administer(client, request, last);
+    if (flush.code() == Code::kUnavailable && last.moved_at != kNever) {
+      co_return Error(Code::kUnavailable, "{}. --no-flush backs up what was archived before",
+                      flush.status().message());
+    }
+    if (!flush.ok() || flush->done) co_return flush.status();
+    last = *flush;
+    progress.Show(fmt::format("archiving, {} left", Count(last.shards_left, "shard")));
   }
   co_return Error(Code::kUnavailable,
                   "write-back is stuck, and `upwell status` says why; --no-flush backs up what was "

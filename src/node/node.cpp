@@ -34,8 +34,11 @@
 #include "node/source/manifest_keeper.h"
 #include "node/source/source_service.h"
 #include "node/write/stage_service.h"
+#include "node/writeback/ballast.h"
 #include "node/writeback/cache_upkeep.h"
 #include "node/writeback/collector.h"
+#include "node/writeback/history_room.h"
+#include "node/writeback/light_points.h"
 #include "node/writeback/scrubber.h"
 #include "rpc/server.h"
 
@@ -75,6 +78,8 @@ class Node {
     pieces_.OnRecord(applied);
     dirty_.OnRecord(applied);
     mender_.OnRecord(applied);
+    doctor_.OnRecord(applied);
+    history_room_.OnRecord(applied);
     auditor_.OnRecord(applied);
     if (applied.write) layouts_.OnCommit(*applied.write);
   }
@@ -96,7 +101,8 @@ class Node {
     tasks_.Spawn(admin_.Run());
     tasks_.Spawn(pulse_.Run());
     tasks_.Spawn(reach_.Run());
-    tasks_.Spawn(checkpointer_.Run());
+    tasks_.Spawn(checkpointer_.Run(std::bind_front(LightenRecoveryPoint, std::ref(archive_),
+                                                   std::ref(pulse_), std::ref(tiers_.index()))));
     tasks_.Spawn(snapshot_expiry_.Run());
     tasks_.Spawn(pieces_.Run());
     tasks_.Spawn(prefetcher_.Run());
@@ -107,6 +113,8 @@ class Node {
     tasks_.Spawn(joiner_.Run());
     tasks_.Spawn(archiver_.Run());
     tasks_.Spawn(collector_.Run());
+    tasks_.Spawn(ballast_.Run());
+    tasks_.Spawn(history_room_.Run());
     tasks_.Spawn(manifests_.Run());
     tasks_.Spawn(sources_.Run(options_));
     tasks_.Spawn(rescuer_.Run());
@@ -264,13 +272,27 @@ class Node {
     vitals.set_lacks_pieces(std::ranges::any_of(
         pieces_.missing(), [this](const auto& piece) { return log_.Serves(piece.second.shard); }));
     vitals.set_writers_wait(!pieces_.Backpressure().ok());
+    vitals.set_archive_is_full(roots_.room().IsFullHere() ||
+                               checkpointer_.trouble().code() == Code::kNoSpace);
+    vitals.set_flush_obstacle(FlushObstacle());
     reach_.Report(vitals);
     return vitals;
+  }
+
+  // Anyone may flush, so it names no array.
+  std::string FlushObstacle() const {
+    const Status failure = archiver_.trouble();
+    if (failure.code() == Code::kNoSpace) return failure.message();
+    for (const Status& cause : {pulse_.trouble(), checkpointer_.trouble(), archive_.silence()}) {
+      if (!cause.ok() && (!failure.ok() || log_.IsCommitter())) return cause.message();
+    }
+    return failure.ok() ? "" : "write-back fails, and `upwell status` says why";
   }
 
   void OnHeartbeatReply(const pb::HeartbeatResponse& reply) {
     reach_.OnReply(reply);
     archiver_.SetWritersWait(reply.writers_wait());
+    roots_.room().SetFullAnywhere(reply.archive_is_full());
   }
 
   // What the index takes beyond the process's allowance, a small node's images would lack.
@@ -410,6 +432,9 @@ class Node {
   ReachCheck reach_{options_, archive_,
                     [this] { return !pulse_.trouble().ok() || !archiver_.trouble().ok(); }};
   Collector collector_{log_, options_, tiers_.index(), roots_};
+  HistoryRoom history_room_{log_,           options_, world_.runtime, appender_,
+                            tiers_.index(), dirty_,   roots_,         collector_};
+  Ballast ballast_{log_, options_, roots_, collector_};
   BackupService backups_{archive_, collector_};
   StoredSizes sizes_{log_, tiers_.index(), dirty_};
   ChangeService changes_{log_, barriers_, access_, tiers_.index(), dirty_};

@@ -109,7 +109,7 @@ ShardRoot RootIn(const LogState& point, std::size_t shard) {
 // Nothing is deleted that a later point could need, so a backup that pauses here cannot harm one
 // that breaks its lock.
 Task<Status> Prune(Archive& destination, const LogState& newest, const std::vector<Version>& kept,
-                   ShardCopier& copier) {
+                   std::function<Task<Status>(ShardRoot, std::vector<ShardRoot>)> prune_shard) {
   std::vector<std::vector<ShardRoot>> roots(newest.shards.size());
   std::vector<LogState> points{newest};
   for (const Version taken_at : kept) {
@@ -121,7 +121,7 @@ Task<Status> Prune(Archive& destination, const LogState& newest, const std::vect
   }
   UPWELL_CO_TRY(co_await PruneManifests(destination, points));
   co_return co_await ForEach(roots.size(), kShardsAtOnce, [&](std::size_t i) {
-    return copier.Prune(RootIn(newest, i), roots[i]);
+    return prune_shard(RootIn(newest, i), roots[i]);
   });
 }
 
@@ -144,8 +144,21 @@ Task<Result<std::size_t>> Publish(Runtime& runtime, Archive& destination, const 
     UPWELL_CO_TRY(co_await StampMoment(destination, moment));
   }
   UPWELL_CO_LET(kept, co_await ExpireMoments(runtime, destination, point.taken_at, options.keep));
-  UPWELL_CO_TRY(co_await Prune(destination, point.state, kept.taken_at, copier));
+  UPWELL_CO_TRY(co_await Prune(destination, point.state, kept.taken_at,
+                               std::bind_front(&ShardCopier::Prune, &copier)));
   co_return static_cast<std::size_t>(kept.moment_count) + 1;
+}
+
+// For a destination that is full. Only moments beyond `keep` go, as if the new one never came.
+Task<Status> MakeRoom(Runtime& runtime, Archive& destination, const Point& point,
+                      ShardCopier& copier, BackupLock& lock, int keep) {
+  UPWELL_CO_TRY(co_await CheckDestination(destination, point.state.found));
+  UPWELL_CO_TRY(co_await lock.Check());
+  const Version after{Raw(point.taken_at) + 1};
+  UPWELL_CO_LET(
+      kept, co_await ExpireMoments(runtime, destination, after, std::min(keep, INT_MAX - 1) + 1));
+  co_return co_await Prune(destination, point.state, kept.taken_at,
+                           std::bind_front(&ShardCopier::MakeRoomFor, &copier));
 }
 
 Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier,
@@ -176,6 +189,50 @@ Status CheckNoWriteIsAwaited(const LogState& point) {
   return {};
 }
 
+// It may go over to a newer point.
+Task<Result<Backup>> CopyAndPublish(Runtime& runtime, Archive& source, const Spare& spare,
+                                    Archive& destination, BackupLock& lock, Point& point,
+                                    const BackupOptions& options) {
+  ShardCopier copier(runtime, source, destination, options);
+  std::set<std::string> earlier_damage;
+  for (int round = 0; round < kMaxRounds; ++round) {
+    const std::int64_t made_unix_s = options.read_unix_s ? options.read_unix_s() : 0;
+    UPWELL_CO_TRY(co_await CheckIsNotBehind(destination, point));
+    co_await spare(point.taken_at);
+    Result<Backup> backup = co_await CopyPoint(point.state, copier, options);
+    UPWELL_CO_TRY(backup);
+    UPWELL_CO_TRY(co_await CopyManifests(runtime, source, destination, *point.state.catalog,
+                                         options, *backup));
+    UPWELL_CO_TRY(co_await NoteLostCells(runtime, destination, point.state, backup->damage));
+    UPWELL_CO_TRY(co_await lock.Check());
+    // A node that restarted may have collected an object. A newer point then does without it, so
+    // only what that lacks too is damage.
+    const auto is_new = [&](const std::string& line) { return !earlier_damage.contains(line); };
+    if (std::ranges::any_of(backup->damage, is_new)) {
+      earlier_damage.insert(backup->damage.begin(), backup->damage.end());
+      co_await spare(kLatest);
+      Result<Point> newer = co_await NewestPoint(source);
+      UPWELL_CO_TRY(newer);
+      if (newer->taken_at != point.taken_at) {
+        point = *std::move(newer);
+        continue;
+      }
+    }
+    UPWELL_CO_TRY(JudgeDamage(backup->damage, options.if_damaged));
+    if (const Status whole = CheckNoWriteIsAwaited(point.state); !whole.ok()) {
+      if (options.if_damaged != IfDamaged::kGoOn) co_return whole;
+      backup->damage.emplace_back("Some writes were only on nodes that were down");
+    }
+    UPWELL_CO_LET(moment_count, co_await Publish(runtime, destination, point, made_unix_s, copier,
+                                                 lock, options));
+    backup->moment_count = moment_count;
+    co_return backup;
+  }
+  co_return Error(Code::kUnavailable,
+                  "nodes kept deleting what the backup was copying, as they do when they restart; "
+                  "run it again");
+}
+
 // A collection that began before the nodes were asked to spare works from a point no newer than
 // the one that is read afterwards, so it deletes nothing that this one needs.
 Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& spare,
@@ -193,44 +250,17 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& 
     point = co_await NewestPoint(source);
     UPWELL_CO_TRY(point);
   }
-  ShardCopier copier(runtime, source, *pinned.archive, options);
-  std::set<std::string> earlier_damage;
-  for (int round = 0; round < kMaxRounds; ++round) {
-    const std::int64_t made_unix_s = options.read_unix_s ? options.read_unix_s() : 0;
-    UPWELL_CO_TRY(co_await CheckIsNotBehind(*pinned.archive, *point));
-    co_await spare(point->taken_at);
-    Result<Backup> backup = co_await CopyPoint(point->state, copier, options);
-    UPWELL_CO_TRY(backup);
-    UPWELL_CO_TRY(co_await CopyManifests(runtime, source, *pinned.archive, *point->state.catalog,
-                                         options, *backup));
-    UPWELL_CO_TRY(co_await NoteLostCells(runtime, *pinned.archive, point->state, backup->damage));
-    UPWELL_CO_TRY(co_await lock.Check());
-    // A node that restarted may have collected an object. A newer point then does without it, so
-    // only what that lacks too is damage.
-    const auto is_new = [&](const std::string& line) { return !earlier_damage.contains(line); };
-    if (std::ranges::any_of(backup->damage, is_new)) {
-      earlier_damage.insert(backup->damage.begin(), backup->damage.end());
-      co_await spare(kLatest);
-      Result<Point> newer = co_await NewestPoint(source);
-      UPWELL_CO_TRY(newer);
-      if (newer->taken_at != point->taken_at) {
-        point = std::move(newer);
-        continue;
-      }
-    }
-    UPWELL_CO_TRY(JudgeDamage(backup->damage, options.if_damaged));
-    if (const Status whole = CheckNoWriteIsAwaited(point->state); !whole.ok()) {
-      if (options.if_damaged != IfDamaged::kGoOn) co_return whole;
-      backup->damage.emplace_back("Some writes were only on nodes that were down");
-    }
-    UPWELL_CO_LET(moment_count, co_await Publish(runtime, *pinned.archive, *point, made_unix_s,
-                                                 copier, lock, options));
-    backup->moment_count = moment_count;
-    co_return backup;
-  }
-  co_return Error(Code::kUnavailable,
-                  "nodes kept deleting what the backup was copying, as they do when they restart; "
-                  "run it again");
+  Archive& destination = *pinned.archive;
+  Result<Backup> backup =
+      co_await CopyAndPublish(runtime, source, spare, destination, lock, *point, options);
+  if (backup.code() != Code::kNoSpace) co_return backup;
+  ShardCopier copier(runtime, source, destination, options);
+  Status made = co_await MakeRoom(runtime, destination, *point, copier, lock, options.keep);
+  if (made.code() != Code::kNoSpace) UPWELL_CO_TRY(made);
+  backup = co_await CopyAndPublish(runtime, source, spare, destination, lock, *point, options);
+  if (backup.code() != Code::kNoSpace) co_return backup;
+  co_return Error(Code::kNoSpace, "{}; add room to the destination{}", backup.status().message(),
+                  options.keep > 1 ? ", or delete its older moments with a smaller --keep" : "");
 }
 
 Task<Result<Backup>> CopyUnderLock(Runtime& runtime, Archive& source, Spare spare,

@@ -33,7 +33,8 @@ struct Backup {
 };
 
 // `destination` must be unused, or hold a backup of the same life of this cluster, to which it
-// adds a moment. Until it succeeds, the earlier ones stay whole. Fails with kDataLoss if there is
+// adds a moment. Until it succeeds, the earlier ones stay whole, but a full destination loses those
+// beyond `keep`. Fails with kDataLoss if there is
 // `damage`, and with kAlreadyExists while another backup writes there, or if it has a later moment.
 // It leaves all other files alone.
 Task<Result<Backup>> BackUp(Client& client, Archive& destination, BackupOptions options = {});

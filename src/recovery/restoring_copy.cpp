@@ -3,7 +3,9 @@
 #include "base/status.h"
 #include "node/archive/archive_names.h"
 #include "node/archive/markers.h"
+#include "node/archive/recovery_points.h"
 #include "recovery/backup.h"
+#include "recovery/moments.h"
 
 namespace upwell {
 namespace {
@@ -49,6 +51,21 @@ Task<Status> BeginRestoringCopy(Archive& backup, Archive& destination) {
     UPWELL_CO_TRY(co_await destination.Remove(PulseName(state.found.cluster_id(), pulse)));
   }
   co_return Status();
+}
+
+// An archive that began as a copy still has the backup's label, but it has pulses too.
+Task<Status> CheckIsNoBackup(Archive& archive) {
+  UPWELL_CO_LET(labels, co_await archive.List(std::string(kBackupFolder)));
+  UPWELL_CO_LET(marks, co_await archive.List(kRestoringFolder));
+  if (labels.empty() || !marks.empty()) co_return Status();
+  UPWELL_CO_LET(points, co_await RecoveryPoints::List(archive));
+  UPWELL_CO_LET(point, co_await points.NewestSound(points.newest_era()));
+  if (!point.state) co_return Status();  // No recovery can begin from it.
+  UPWELL_CO_LET(markers, co_await ReadMarkers(archive, point.state->found.cluster_id()));
+  if (!markers.pulses.empty()) co_return Status();
+  co_return Error(Code::kInvalidArgument,
+                  "the archive's place holds a backup, whose moments a cluster would delete. Point "
+                  "`archive` at an empty place, and name the backup with --from");
 }
 
 Task<Status> EndRestoringCopy(Archive& destination) {

@@ -9,6 +9,11 @@ namespace upwell {
 // try, whose recovery points this removes. Otherwise it fails with kAlreadyExists.
 Task<Status> BeginRestoringCopy(Archive& backup, Archive& destination);
 
+// Call before a recovery makes the place a cluster's archive, whose nodes would delete all that
+// only earlier moments need. Fails with kInvalidArgument if it is a backup, and no such copy of
+// one.
+Task<Status> CheckIsNoBackup(Archive& archive);
+
 // Call once a recovery has made it a cluster's archive.
 Task<Status> EndRestoringCopy(Archive& destination);
 

@@ -129,10 +129,8 @@ Task<Status> ShardCopier::StoreSets(ShardId shard, const ParityWork& work, bool 
             3 * std::ranges::max(packs, {}, &StoredPack::size_bytes).size_bytes);
         PageStore& pages = destination_index_.pages();
         const Status stored = (co_await StoreSet(pages, shard, packs, work.generation)).status();
-        if (stored.code() != Code::kNoSpace || !work.sets[i].replaces()) co_return stored;
-        const std::string& old_parity = work.sets[i].old_parity;
-        if (old_parity.empty()) co_return Status();  // Joining can wait.
-        co_return (co_await StoreSet(pages, shard, packs, work.generation, old_parity)).status();
+        // The sets that it would replace stay, with their dead packs, until there is room.
+        co_return stored.code() == Code::kNoSpace&& replacing ? Status() : stored;
       });
 }
 
@@ -237,12 +235,33 @@ Task<Result<ShardCopier::Contents>> ShardCopier::Read(Archive& archive, const st
 }
 
 Task<Status> ShardCopier::Prune(ShardRoot root, std::vector<ShardRoot> kept) {
-  const Result<Collection> done = co_await destination_index_.CollectGarbage(root, {}, kept);
-  // A lost index may need any object. They stay until its moment has expired.
-  if (!done.ok()) co_return done.code() == Code::kDataLoss ? Status() : done.status();
-  if (done->parity.sets.empty()) co_return Status();
-  UPWELL_CO_TRY(co_await StoreSets(root.shard, done->parity, /*replacing=*/true));
-  co_return (co_await destination_index_.CollectGarbage(root, {}, kept)).status();
+  return Collect(std::move(root), std::move(kept), Freeing::kWorthwhile, {});
+}
+
+Task<Status> ShardCopier::MakeRoomFor(ShardRoot root, std::vector<ShardRoot> kept) {
+  const Result<Inventory> inventory = co_await TakeInventory(source_pages_, root);
+  if (!inventory.ok())
+    co_return inventory.code() == Code::kDataLoss ? Status() : inventory.status();
+  WantedObjects wanted;
+  for (const auto& [object, blocks] : *inventory)
+    wanted[object] = blocks.front().twin.size_bytes == 0;
+  root.pointer.clear();  // The destination may lack its pages.
+  co_return co_await Collect(std::move(root), std::move(kept), Freeing::kAll, std::move(wanted));
+}
+
+// Each smaller set frees room for the next.
+Task<Status> ShardCopier::Collect(ShardRoot root, std::vector<ShardRoot> kept, Freeing freeing,
+                                  WantedObjects wanted) {
+  for (std::int64_t left_bytes = INT64_MAX;;) {
+    const Result<Collection> done =
+        co_await destination_index_.CollectGarbage(root, {}, kept, freeing, wanted);
+    // A lost index may need any object. They stay until its moment has expired.
+    if (!done.ok()) co_return done.code() == Code::kDataLoss ? Status() : done.status();
+    if (done->parity.sets.empty() ||
+        std::exchange(left_bytes, done->left_bytes) <= done->left_bytes)
+      co_return Status();
+    UPWELL_CO_TRY(co_await StoreSets(root.shard, done->parity, /*replacing=*/true));
+  }
 }
 
 }  // namespace upwell

@@ -24,6 +24,9 @@ class ShardCopier {
 
   // Deletes the destination's objects that only earlier roots need, but for the `kept` ones.
   Task<Status> Prune(ShardRoot root, std::vector<ShardRoot> kept);
+  // The same for a root that the destination had no room for. It also deletes what earlier backups
+  // that failed have left, unless this root needs it.
+  Task<Status> MakeRoomFor(ShardRoot root, std::vector<ShardRoot> kept);
 
   std::int64_t copied_bytes() const { return copied_bytes_; }
 
@@ -39,6 +42,8 @@ class ShardCopier {
   Task<Result<Contents>> ReadOriginal(ShardId shard, const std::string& name,
                                       const ObjectSizes& originals,
                                       const std::vector<SealedBlock>& blocks);
+  Task<Status> Collect(ShardRoot root, std::vector<ShardRoot> kept, Freeing freeing,
+                       WantedObjects wanted);
   Task<Status> RemoveDamagedParity(ShardId shard, const ObjectSizes& copies);
   Task<Status> StoreSets(ShardId shard, const ParityWork& work, bool replacing);
   Task<Status> Store(const std::string& name, Bytes object);

@@ -45,10 +45,11 @@ class BulkLoad : public testing::TestWithParam<std::int64_t> {
     scenario_.cluster.archive.put_rate_bytes_per_s = kRate;
   }
 
-  Duration Write(std::int64_t step) {
+  Duration Write(std::int64_t step, std::int64_t margin = 0) {
     const Duration began = world_.now();
-    const BoxWrite write{
-        id_, {{step, step + 1}, {0, step_bytes_}}, std::as_bytes(std::span(cells_))};
+    const BoxWrite write{id_,
+                         {{step, step + 1}, {margin, step_bytes_}},
+                         std::as_bytes(std::span(cells_).subspan(margin))};
     EXPECT_EQ(world_.Run(Commit(client_, {.writes = {write}})).status().message(), "");
     return world_.now() - began;
   }
@@ -235,6 +236,25 @@ TEST_P(BulkLoadOfOneShard, ThatOverwritesARingAndDropsStepsSlowsWithoutStopping)
       ASSERT_TRUE(world_.Run(Commit(client_, {.edits = {edit::Drop{id_, 0, first}}})).ok());
     }
     EXPECT_LT(Write(first + count % ring), 20s);
+  }
+}
+
+TEST_P(BulkLoadOfOneShard, ThatOverwritesPartsOfChunksAndDropsStepsSlowsWithoutStopping) {
+  const std::int64_t ring = 66 * kMiB / step_bytes_;
+  for (std::int64_t count = 0; count < 5 * ring && !HasFailure(); ++count) {
+    const std::int64_t first = count / 10;
+    if (first > 0 && count % 10 == 0) {
+      ASSERT_TRUE(world_.Run(Commit(client_, {.edits = {edit::Drop{id_, 0, first}}})).ok());
+    }
+    EXPECT_LT(Write(first + count % ring, /*margin=*/1), 20s);
+  }
+}
+
+TEST_P(BulkLoadOfOneShard, ThatTakesAMomentForEachOverwriteSlowsWithoutStopping) {
+  scenario_.cluster.archive.put_rate_bytes_per_s = kRate / 8;
+  for (std::int64_t count = 0; count < 700 && !HasFailure(); ++count) {
+    EXPECT_LT(Write(count % 2), 20s);
+    world_.RunFor(1100ms);
   }
 }
 

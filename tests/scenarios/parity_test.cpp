@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "client/catalog/admin.h"
+#include "client/catalog/history.h"
 #include "client/catalog/losses.h"
 #include "client/cluster/metadata.h"
 #include "client/write/write.h"
@@ -342,13 +343,12 @@ struct SharedSet : ArchivedOnce {
     EXPECT_EQ(world.Run(Commit(client, both)).status().message(), "");
     world.Run(scenario.testbed.Flush());
     world.RunFor(15s);
-    archive.capacity_bytes = 0;
-    archive.capacity_bytes = room_bytes - Room();
+    archive.capacity_bytes = archive.used_bytes() + room_bytes;
   }
   std::int64_t Room() { return *world.Run(archive.FreeBytes()); }
   void Delete() {
-    scenario.KeepNoHistory("doomed");
     ASSERT_TRUE(world.Run(Commit(client, {.edits = {edit::Remove{"doomed"}}})).ok());
+    ASSERT_TRUE(world.Run(PurgeHistory(client, "doomed")).ok());
     world.RunFor(1min);
   }
 
@@ -356,15 +356,32 @@ struct SharedSet : ArchivedOnce {
 };
 
 TEST(Parity, AFullArchiveIsFreedOfAnyDeadPackOfASet) {
+  constexpr std::int64_t kReserve = 600 * kKiB;  // One pack, and a little more.
   for (const std::int64_t doomed_rows : {1, 4}) {
-    for (const std::int64_t room_bytes : {100 * kKiB, 1200 * kKiB}) {
+    for (const std::int64_t room_bytes : {100 * kKiB, kReserve, 1200 * kKiB}) {
       SCOPED_TRACE(fmt::format("{} {}", doomed_rows, room_bytes));
       SharedSet c(doomed_rows, room_bytes);
       c.Delete();
-      EXPECT_GT(c.Room(), room_bytes + doomed_rows * SharedSet::kRow - 20 * kKiB);
+      if (room_bytes < kReserve) {
+        *c.archive.capacity_bytes += kReserve - room_bytes;
+        c.world.RunFor(1min);
+      }
+      EXPECT_GT(c.Room(),
+                std::max(room_bytes, kReserve) + doomed_rows * SharedSet::kRow - 20 * kKiB);
       EXPECT_EQ(c.Total("packs_without_parity_now"), 0);
     }
   }
+}
+
+TEST(Parity, StaysUntilItsSuccessorIsStored) {
+  SharedSet c(/*doomed_rows=*/4, /*room_bytes=*/1200 * kKiB);
+  c.archive.full_for_parity = true;
+  const std::vector<std::string> names = ObjectsWithBytes(c.archive);
+  c.Delete();
+  c.world.RunFor(10min);
+  for (const std::string& name : names)
+    EXPECT_TRUE(!name.ends_with(".parity") || c.archive.objects.contains(name)) << name;
+  EXPECT_EQ(c.Total("packs_without_parity_now"), 0);
 }
 
 TEST(Parity, AFullArchiveKeepsASetThatADamagedPackNeeds) {

@@ -164,7 +164,8 @@ Task<Status> EvictNode(Client& client, NodeId id, pb::EvictRequest request) {
 
 }  // namespace
 
-Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request) {
+Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request,
+                                       AdminProgress last) {
   // A committer of 0.4.0 would take it for a flush.
   if (request.has_copies() && request.ticket() == 0) {
     UPWELL_CO_LET(map, co_await PresentMap(client));
@@ -175,7 +176,14 @@ Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request
   UPWELL_CO_LET(response,
                 co_await AskCommitter<AdminMethod>(client, request, "reach the committer"));
   if (request.ticket() == 0) request.set_ticket(response.ticket());
-  co_return AdminProgress{response.done(), response.shards_left()};
+  const bool moved = last.moved_at == kNever || response.archived() != last.archived;
+  if (!moved && !response.obstacle().empty() && Now() - last.moved_at >= client.options().timeout) {
+    co_return Error(Code::kUnavailable,
+                    "write-back makes no progress, so the writes stay on the nodes' disks; {}",
+                    response.obstacle());
+  }
+  co_return AdminProgress{response.done(), response.shards_left(), response.archived(),
+                          moved ? Now() : last.moved_at};
 }
 
 Task<Status> Evict(Client& client, bool disk) {

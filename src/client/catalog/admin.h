@@ -9,11 +9,17 @@ namespace upwell {
 struct AdminProgress {
   bool done = false;
   std::int64_t shards_left = 0;
+  std::uint64_t archived =
+      0;  // Changes whenever write-back has come nearer to what the work needs.
+  MonotonicTime moved_at = kNever;  // When an answer first had that.
 };
 
 // Starts a flush, drain or rebalance, or asks how it is going, and answers within a few seconds.
-// Call it with the same `request`, which it updates, until the work is done.
-Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request);
+// Call it with the same `request`, which it updates, until the work is done. Given the `last`
+// answer, it fails with kUnavailable once write-back fails and has stood still for the client's
+// timeout.
+Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request,
+                                       AdminProgress last = {});
 
 // Reaches every node that is up.
 Task<Status> Evict(Client& client, bool disk);

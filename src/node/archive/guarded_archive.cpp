@@ -229,6 +229,13 @@ Task<Result<std::vector<ObjectEntry>>> GuardedArchive::ListToRead(std::string fo
   co_return entries;
 }
 
+Task<std::optional<std::int64_t>> GuardedArchive::FreeBytes() {
+  if (place_ == 0) co_return co_await store_.FreeBytes();
+  const Result<Pinned> pinned = co_await store_.Pin();
+  if (!pinned.ok() || pinned->place != place_) co_return std::nullopt;
+  co_return co_await pinned->archive->FreeBytes();
+}
+
 // Its name is random, so no other place has it.
 Task<Status> GuardedArchive::Discard(std::string name) {
   UPWELL_CO_LET(pinned, co_await Enter());

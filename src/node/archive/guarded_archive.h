@@ -38,7 +38,8 @@ class GuardedArchive final : public ScheduledArchive {
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Result<std::vector<ObjectEntry>>> ListToRead(std::string folder) override;
   Task<Status> Remove(std::string name) override;
-  Task<std::optional<std::int64_t>> FreeBytes() override { return store_.FreeBytes(); }
+  // Unknown while the path shows another place.
+  Task<std::optional<std::int64_t>> FreeBytes() override;
 
   // Removes an object that this node uploaded for a root which it never proposed.
   Task<Status> Discard(std::string name);

@@ -27,6 +27,7 @@ class RecoveryPoints {
   static Task<Result<RecoveryPoints>> List(Archive& archive);
 
   Version newest() const { return *points_.begin(); }
+  const std::set<Version, std::greater<>>& all() const { return points_; }
   // Damaged points count too: their era's versions may be in use on the disks.
   std::uint32_t newest_era() const;
 

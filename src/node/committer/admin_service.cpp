@@ -145,7 +145,8 @@ Task<Status> AdminService::StartDrain(const pb::AdminRequest& request) {
 
 Task<Result<pb::AdminResponse>> AdminService::Advance(const pb::AdminRequest& request,
                                                       Version ticket) {
-  if (request.has_dead()) co_return Progress(true, 0);
+  if (request.has_dead() || (request.has_closed() && !request.closed()))
+    co_return Progress(true, 0);
   if (request.has_drain()) co_return co_await AdvanceDrain(NodeId{request.drain()});
   if (request.has_rebalance() || request.has_copies()) {
     const std::int64_t moving = mover_.ShardsMoving();
@@ -153,7 +154,15 @@ Task<Result<pb::AdminResponse>> AdminService::Advance(const pb::AdminRequest& re
   }
   checkpointer_.Want(ticket);
   if (checkpointer_.Flushed(ticket)) UPWELL_CO_TRY(CheckNothingAwaited(log_.state(), std::nullopt));
-  co_return Progress(checkpointer_.Flushed(ticket), log_.machine().ShardsBehindCheckpoint());
+  co_return ProgressOfFlush(ticket, log_.machine().ShardsBehindCheckpoint());
+}
+
+pb::AdminResponse AdminService::ProgressOfFlush(Version through, std::int64_t shards_left) {
+  pb::AdminResponse response = Progress(checkpointer_.Flushed(through), shards_left);
+  for (const ShardEntry& shard : log_.state().shards)
+    response.set_archived(response.archived() + Raw(std::min(shard.archived_through, through)));
+  if (!response.done()) response.set_obstacle(checkpointer_.obstacles().Describe());
+  return response;
 }
 
 // Its disk may hold the only copy of a piece, so it goes only once the archive has them all.
@@ -169,7 +178,7 @@ Task<Result<pb::AdminResponse>> AdminService::AdvanceDrain(NodeId node) {
   if (seats > 0) co_return Progress(false, seats);
   const Version emptied = emptied_at_.try_emplace(node, state.version).first->second;
   checkpointer_.Want(emptied);
-  if (!checkpointer_.Flushed(emptied)) co_return Progress(false, 0);
+  if (!checkpointer_.Flushed(emptied)) co_return ProgressOfFlush(emptied, 0);
   UPWELL_CO_TRY(CheckNothingAwaited(state, node));
   // It exits once it is drained, and the panel may need its word in order to be replaced.
   if (state.InGoodStanding(entry->second.member) &&

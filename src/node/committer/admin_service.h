@@ -34,6 +34,7 @@ class AdminService {
   Task<Status> Start(const pb::AdminRequest& request);
   Task<Result<pb::AdminResponse>> Advance(const pb::AdminRequest& request, Version ticket);
   Task<Result<pb::AdminResponse>> AdvanceDrain(NodeId node);
+  pb::AdminResponse ProgressOfFlush(Version through, std::int64_t shards_left);
   Task<Status> StartDrain(const pb::AdminRequest& request);
   Task<Status> LogDrained(NodeId node);
 

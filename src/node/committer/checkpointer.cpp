@@ -65,6 +65,9 @@ void Checkpointer::OnRecord(const AppliedRecord& applied) {
   if (applied.record.has_change() || applied.record.has_found()) {
     last_change_ = applied.outcome.version;
     if (!dirty_since_) dirty_since_ = Now();
+    // History has given way, so its room is wanted now.
+    const auto& edits = applied.record.change().edits();
+    if (!edits.empty() && edits[0].history().has_forget_through()) Want(last_change_);
   } else if (IsRepair(applied.record)) {
     last_repair_ = applied.outcome.version;
     if (!dirty_since_) dirty_since_ = Now();
@@ -113,10 +116,10 @@ bool Checkpointer::IsRepair(const pb::Record& record) const {
   return record.has_archived() && log_.state().recoverable >= log_.machine().checkpoint().version;
 }
 
-Task<> Checkpointer::Run() {
+Task<> Checkpointer::Run(Lighten lighten) {
   Scope scope;
   scope.Spawn(AdvanceHorizon());
-  scope.Spawn(KeepRecoveryPoint());
+  scope.Spawn(KeepRecoveryPoint(std::move(lighten)));
   for (;;) {
     co_await Sleep(options_.upkeep_period / (log_.IsCommitter() ? kTicksPerPeriod : 4));
     if (!log_.IsCommitter()) continue;
@@ -181,6 +184,7 @@ bool Checkpointer::CheckpointIsDue() const {
   if (records > options_.limits.records_since_checkpoint) return true;
   if (LogIsFull() && byte_marks_.back().first > newest) return true;
   if (!dirty_since_) return false;
+  if (state.last_freed > newest && obstacles_.ArchiveIsFull()) return true;
   if (wanted_ > newest || backlog_.IsHalfSpent() || Now() - *dirty_since_ >= interval) return true;
   // Either limit tends to be reached in a step's burst, where write-back does the most harm. So a
   // checkpoint that is nearly due starts once a burst, and the reads that wait for it, are over.
@@ -261,7 +265,7 @@ Task<> Checkpointer::AdvanceHorizon() {
   }
 }
 
-Task<> Checkpointer::KeepRecoveryPoint() {
+Task<> Checkpointer::KeepRecoveryPoint(Lighten lighten) {
   for (;;) {
     co_await log_.NextBatch();
     if (!log_.IsCommitter()) {
@@ -281,6 +285,13 @@ Task<> Checkpointer::KeepRecoveryPoint() {
       if ((co_await RemoveRecoveryPoints(archive_, first, log_.state().recoverable, base_.taken_at))
               .ok())
         trouble_ = {};
+    }
+    if (!whole && obstacles_.ArchiveIsFull() && log_.IsCommitter() &&
+        log_.state().last_freed > lightened_) {
+      const Version at = log_.state().version;
+      const Status status = co_await lighten(log_.state(), base_.taken_at);
+      if (status.ok() || status.code() == Code::kNotFound) lightened_ = at;
+      if (lightened_ != at) co_await Sleep(options_.upkeep_period);
     }
     co_await Trim();
   }

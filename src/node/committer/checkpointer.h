@@ -8,6 +8,7 @@
 #include "node/archive/archive_names.h"
 #include "node/archive/pulse_keeper.h"
 #include "node/committer/backlog_budget.h"
+#include "node/committer/flush_obstacles.h"
 #include "node/common/options.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
@@ -26,8 +27,10 @@ class Checkpointer {
 
   void OnRecord(const AppliedRecord& applied);
 
+  // Stores the recovery point again, without the moments that have ended by `present`.
+  using Lighten = std::function<Task<Status>(LogState present, Version kept_base)>;
   // Idle while another node is the committer.
-  Task<> Run();
+  Task<> Run(Lighten lighten);
 
   // Asks for a checkpoint at or after `version`, as soon as the one under way is done.
   void Want(Version version) { wanted_ = std::max({wanted_, version, last_repair_}); }
@@ -51,6 +54,7 @@ class Checkpointer {
   // Of the changes that no trim can free yet.
   std::int64_t HeldBytes() const { return change_bytes_ - trimmable_bytes_; }
 
+  FlushObstacles& obstacles() { return obstacles_; }
   BacklogBudget& backlog() { return backlog_; }
   // The newest root's record. Never zero.
   Version last_archived() const { return last_archived_; }
@@ -63,7 +67,7 @@ class Checkpointer {
   Duration WriteWindow();
   Version DueWriteHorizon();
   Task<> AdvanceHorizon();
-  Task<> KeepRecoveryPoint();
+  Task<> KeepRecoveryPoint(Lighten lighten);
   void CountChange(std::int64_t bytes);
   bool CheckpointIsDue() const;
   bool IsStuck() const;
@@ -82,6 +86,8 @@ class Checkpointer {
   LogStore& log_store_;
   Appender& appender_;
   BacklogBudget backlog_;
+  FlushObstacles obstacles_{log_};
+  Version lightened_{};  // The recovery point has no moment that had ended by then.
   Version last_archived_{1};
   Version wanted_{};
   Version last_change_{};

@@ -15,6 +15,8 @@ Answered<HeartbeatMethod> MemberService::Heartbeat(const pb::HeartbeatRequest& r
   if (request.writers_wait()) writers_wait_until_ = Now() + kWritersWaitLasts;
   answer.message.set_writers_wait(Now() < writers_wait_until_);
   answer.message.set_at_ease(mover_.at_ease() && election_.IsAtEase());
+  checkpointer_.obstacles().Hear(request);
+  answer.message.set_archive_is_full(checkpointer_.obstacles().ArchiveIsFull());
   if (request.write_back_fails()) checkpointer_.NoteStuckShard();
   if (request.wants_checkpoint()) checkpointer_.WantRoom();
   co_return answer;

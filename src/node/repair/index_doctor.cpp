@@ -240,12 +240,16 @@ Task<Status> IndexDoctor::Rebuild(ShardId shard) {
   const RootWriter::Pause pause = roots_.PauseWriteBack(shard);
   const ShardRoot root = log_.RootOf(shard);
   spdlog::warn("rebuilding the archive's index of shard {} from its packs", Raw(shard));
-  UPWELL_CO_LET(pointer,
-                co_await RebuildIndex(
-                    index_, root, log_.state().shard(shard).archived_through, ViewsOf(log_.state()),
-                    {.baseless = Baseless(shard),
-                     .rebase = std::bind_front(&IndexDoctor::RebaseRemnant, this, shard),
-                     .is_outdated = std::bind_front(&IndexDoctor::IsMendedRemnant, this)}));
+  const Version through = log_.state().shard(shard).archived_through;
+  UPWELL_CO_LET(earlier, co_await earlier_views_.Find(root));
+  UPWELL_CO_LET(pointer, co_await RebuildIndex(
+                             index_, root, through, ViewsOf(log_.state()),
+                             {.baseless = Baseless(shard),
+                              .rebase = std::bind_front(&IndexDoctor::RebaseRemnant, this, shard),
+                              .is_outdated = std::bind_front(&IndexDoctor::IsMendedRemnant, this)},
+                             earlier.views));
+  if (std::ranges::count(DoubtsOf(pointer), root.revision, &Doubt::revision) > 0)
+    UPWELL_CO_TRY(co_await earlier_views_.KeepForDoubt(root, earlier.own));
   UPWELL_CO_TRY(co_await roots_.Replace(root, std::move(pointer), pause.get()));
   ++rebuilt_indexes_;
   co_return Status();

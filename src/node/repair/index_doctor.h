@@ -5,6 +5,7 @@
 
 #include "base/counters.h"
 #include "node/image/remnant.h"
+#include "node/repair/earlier_views.h"
 #include "node/replica/log_view.h"
 #include "node/writeback/rescuer.h"
 #include "node/writeback/root_writer.h"
@@ -27,6 +28,7 @@ class IndexDoctor {
   IndexDoctor(const LogView& log, Counters& counters, Archive& archive, ArchiveIndex& index,
               RootWriter& roots, Rescuer& rescuer);
 
+  void OnRecord(const AppliedRecord& applied) { earlier_views_.OnRecord(applied); }
   Task<> Run();
 
   // Reads the shard's whole index, and lists its objects. Reads images only to rebuild a pack.
@@ -69,6 +71,7 @@ class IndexDoctor {
   RootWriter& roots_;
   Rescuer& rescuer_;
   std::int64_t& rebuilt_indexes_;
+  EarlierViews earlier_views_{log_, archive_};
   std::map<ShardId, Patient> patients_;
   Semaphore rebuilding_{1};  // One at a time, since each holds a shard's rows in memory.
 };

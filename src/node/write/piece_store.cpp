@@ -319,8 +319,12 @@ Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes, std::int64_t 
          !co_await share_.MakeRoom(bytes)) {
     last_full_ = Now();
     if (log_.machine().Decided(id)) co_return NoRoom();
-    if (Now() >= deadline)
-      co_return WithheldBytes() > 0 ? Status(Code::kTimedOut, NoRoom().message()) : NoRoom();
+    if (Now() >= deadline) {
+      const bool archives = committed_bytes_ >= intent_bytes_ &&
+                            uploaded_at_ > Now() - std::max(half_life_, kLeastHalfLife);
+      co_return archives || WithheldBytes() > 0 ? Status(Code::kTimedOut, NoRoom().message())
+                                                : NoRoom();
+    }
     co_await Sleep(kRoomPoll);
   }
   co_return Status();

@@ -45,7 +45,7 @@ class PieceStore {
   Task<> Run();
 
   // Syncs the pieces, after waiting a while for room and `leave_bytes` more. Fails with kTimedOut
-  // if there is none but some keeps coming free, so that the writer should wait on. Gives their
+  // if there is none but some is on its way, so that the writer should wait on. Gives their
   // least `staged_at`. Those for which `keep_in_memory` holds stay there too, if there is room,
   // until `ForgetCells`.
   Task<Result<Version>> Store(std::vector<Piece> pieces,
@@ -91,6 +91,8 @@ class PieceStore {
   std::int64_t WithheldBytes();
   // How long write-back may take to free more. Half of the room is handed out in that time.
   void SpreadRoomOver(Duration time) { half_life_ = time; }
+  // Write-back has stored more, so room will come, though perhaps only with a root.
+  void NoteUpload() { uploaded_at_ = Now(); }
   const Journal& journal() const { return journal_; }
   // These three are `DiskShare`'s.
   std::int64_t capacity_bytes() const { return share_.journal_capacity_bytes(); }
@@ -166,6 +168,7 @@ class PieceStore {
     double withheld_bytes = 0;
   } last_look_;
   Duration half_life_{};
+  MonotonicTime uploaded_at_ = MonotonicTime::min();
   MonotonicTime last_checkpoint_ = Now();
   bool release_again_ = false;  // More pieces became done while `releasing_` was on its way.
   Scope releasing_;

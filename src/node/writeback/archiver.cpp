@@ -81,7 +81,7 @@ Task<> Archiver::ArchiveShard(ShardId shard) {
 Task<Status> Archiver::ArchiveAhead(ShardId shard) {
   const std::vector<ReadableView> views = ViewsOf(log_.state());
   const ShardRoot base = log_.RootOf(shard);
-  UPWELL_CO_LET(slice, co_await packer_.NextSlice(base, views.back(), SliceBytes(), FillsSets()));
+  UPWELL_CO_LET(slice, co_await packer_.NextSlice(base.shard, views, SliceBytes(), FillsSets()));
   if (slice.through == views.back().version || log_.RootOf(shard).revision != base.revision)
     co_return Status();
   co_return co_await ArchiveSlice(shard, views);
@@ -105,7 +105,7 @@ Task<Result<RootWriter::WrittenBack>> Archiver::AddSlice(ShardUpdate& update, co
   std::int64_t bytes = 0;
   do {
     const std::int64_t wanted = bytes + SliceBytes();
-    UPWELL_CO_LET(slice, co_await packer_.NextSlice(base, views.back(), wanted, FillsSets()));
+    UPWELL_CO_LET(slice, co_await packer_.NextSlice(base.shard, views, wanted, FillsSets()));
     const bool stalls = slice.early_end != Version{} && slice.bytes > BytesIn(kLongestStall);
     const bool cut = stalls && writers_wait_;
     if (cut) slice.through = slice.early_end;

@@ -21,7 +21,10 @@ class Archiver {
         options_(options),
         archive_(archive),
         pieces_(pieces),
-        window_(archive, pieces, packer.tiers()),
+        window_(archive, pieces, packer.tiers(),
+                [this] {
+                  if (trouble().ok()) pieces_.NoteUpload();
+                }),
         packer_(packer),
         roots_(roots) {}
 

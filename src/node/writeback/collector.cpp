@@ -19,10 +19,14 @@ constexpr int kBilledRestIntervals = 16;
 
 void Collector::OnRecord(const AppliedRecord& applied) {
   if (applied.record.has_change() || !applied.outcome.status.ok()) return;
+  points_.OnRecord(applied.record);
   if (applied.record.has_recoverable()) {
     recoverable_roots_.clear();
     freed_by_point_ = log_.machine().checkpoint().last_freed;
-    for (const ShardId shard : log_.AllShards()) recoverable_roots_.push_back(log_.RootOf(shard));
+    for (const ShardId shard : log_.AllShards()) {
+      recoverable_roots_.push_back(log_.RootOf(shard));
+      roots_.point_roots()[shard] = {recoverable_roots_.back()};
+    }
   }
   checkpoint_or_move_.NotifyAll();
 }
@@ -45,6 +49,66 @@ Status Collector::trouble() const {
   return {};
 }
 
+Collector::Progress Collector::progress() const {
+  Progress all{kLatest};
+  for (const ShardId shard : log_.SeatedShards()) {
+    if (!log_.Owns(shard) || log_.state().shard(shard).revision == Version{}) continue;
+    const auto found = progress_.find(shard);
+    const Progress one = found != progress_.end() ? found->second : Progress();
+    all.freed_through = std::min(all.freed_through, one.freed_through);
+    all.stored_bytes += one.stored_bytes;
+    all.last_deletion = std::max(all.last_deletion, one.last_deletion);
+  }
+  return all;
+}
+
+void Collector::NoteFreedThrough(ShardId shard, Version version) {
+  progress_[shard].freed_through = std::max(progress_[shard].freed_through, version);
+}
+
+Task<Result<Collection>> Collector::Collect(ShardRoot root, std::vector<ShardRoot> earlier,
+                                            Freeing freeing) {
+  Result<Collection> done =
+      co_await index_.CollectGarbage(root, SparedBefore(), std::move(earlier), freeing);
+  troubles_.erase(root.shard);
+  // An archive that is away, and a lost index, are reported as such.
+  if (done.code() == Code::kIoError || done.code() == Code::kNoSpace)
+    troubles_[root.shard] = done.status();
+  UPWELL_CO_TRY(done);
+  if (!done->parity.empty()) index_.shards_that_want_sets().insert(root.shard);
+  // A shard that takes no writes would keep the root of an abandoned rebuild for ever.
+  if (done->met_rebuild) (void)co_await roots_.FenceRebuilds(root);
+  roots_.room().NoteSets(root.shard, done->successor_bytes);
+  progress_[root.shard].stored_bytes = done->left_bytes;
+  if (done->freed_bytes > 0) progress_[root.shard].last_deletion = Now();
+  co_return done;
+}
+
+Task<Status> Collector::CollectInFullArchive() {
+  std::map<ShardId, Version> swept;
+  for (const ShardId shard : log_.SeatedShards()) swept[shard] = roots_.SweptThrough(shard);
+  UPWELL_CO_LET(needed, co_await points_.FindNeeded());
+  for (const auto& [root, earlier] : needed.shards) {
+    if (!log_.Owns(root.shard) || log_.state().recoverable != needed.recoverable) continue;
+    // If the logged point has been lightened, its own pages are about to go.
+    if (!recoverable_roots_.empty() &&
+        std::ranges::count(earlier, recoverable_roots_[Raw(root.shard)].pointer,
+                           &ShardRoot::pointer) == 0) {
+      recoverable_roots_.clear();
+    }
+    roots_.point_roots()[root.shard] = earlier;
+    if (index_.shards_with_new_sets().erase(root.shard) > 0) bases_.erase(root.shard);
+    if (SparedBefore() != Version{}) continue;
+    const Basis basis{root.revision, needed.points};
+    if (bases_[root.shard] != basis && !(co_await Collect(root, earlier, Freeing::kAll)).ok())
+      continue;
+    if (SparedBefore() != Version{}) continue;
+    bases_[root.shard] = basis;
+    NoteFreedThrough(root.shard, std::min(swept[root.shard], needed.lightened_through));
+  }
+  co_return Status();
+}
+
 // Later roots use only the recovery point's objects and newer ones. A deposed owner's upload may
 // land after any collection, so each is repeated, at ever longer intervals.
 Task<> Collector::Run() {
@@ -55,11 +119,14 @@ Task<> Collector::Run() {
     MonotonicTime rested;
     MonotonicTime done = Now();
     Version freed{};
+    bool has_garbage = true;
   };
   std::map<ShardId, Collected> collected;
   const Duration least_pause = kRecollectPeriods * options_.upkeep_period;
   for (;;) {
     co_await checkpoint_or_move_.Wait(Now() + least_pause);
+    for (; roots_.room().IsFull(); co_await Sleep(options_.upkeep_period / 2))
+      std::ignore = co_await CollectInFullArchive();
     if (recoverable_roots_.empty()) continue;
     for (const ShardId shard : log_.SeatedShards()) {
       const Version revision = recoverable_roots_[Raw(shard)].revision;
@@ -69,6 +136,7 @@ Task<> Collector::Run() {
         last = {revision, Now(), Now(), last.rested, last.done, last.freed};
       if (index_.shards_with_new_sets().erase(shard) > 0)
         last = {revision, Now(), Now(), last.rested, {}, kLatest};
+      if (!last.has_garbage) NoteFreedThrough(shard, log_.state().recoverable);
       if (Now() < std::max(last.again, last.rested)) continue;
       // Trials of the archive leave their probes in the first shard's folder, even if it has never
       // held cells. A listing removes them.
@@ -87,18 +155,13 @@ Task<> Collector::Run() {
                    Raw(revision), Raw(log_.RootOf(shard).revision));
       const Version spared = SparedBefore();
       const ShardRoot root = recoverable_roots_[Raw(shard)];
+      const Version recoverable = log_.state().recoverable;
       const Freeing freeing =
-          co_await roots_.IsShortOfRoom() ? Freeing::kAll : Freeing::kWorthwhile;
-      const Result<Collection> done = co_await index_.CollectGarbage(root, spared, {}, freeing);
-      troubles_.erase(shard);
-      // An archive that is away, and a lost index, are reported as such.
-      if (done.code() == Code::kIoError || done.code() == Code::kNoSpace) {
-        troubles_[shard] = done.status();
-      }
+          co_await roots_.room().IsShort() ? Freeing::kAll : Freeing::kWorthwhile;
+      const Result<Collection> done = co_await Collect(root, {}, freeing);
       if (!done.ok()) continue;
-      if (!done->parity.empty()) index_.shards_that_want_sets().insert(shard);
-      // A shard that takes no writes would keep the root of an abandoned rebuild for ever.
-      if (done->met_rebuild) (void)co_await roots_.FenceRebuilds(root);
+      last.has_garbage = spared != Version{};
+      if (!last.has_garbage) NoteFreedThrough(shard, recoverable);
       if (spared != Version{}) last.first = Now();
       last.done = Now();
       last.freed = freed;

@@ -7,18 +7,17 @@
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
 #include "node/writeback/root_writer.h"
+#include "node/writeback/stored_points.h"
 #include "tiers/archive/archive_index.h"
 
 namespace upwell {
 
+// It spares all that was uploaded since that point. But a full archive may have no room for the
+// next one, so there it spares only what the stored points and the newest root need.
 class Collector {
  public:
   Collector(const LogView& log, const NodeOptions& options, ArchiveIndex& index, RootWriter& roots)
-      : log_(log),
-        options_(options),
-        index_(index),
-        roots_(roots),
-        recoverable_roots_(roots.recoverable_roots()) {}
+      : log_(log), options_(options), index_(index), roots_(roots) {}
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -34,18 +33,36 @@ class Collector {
   // Why one of its shards could not be collected when it last tried.
   Status trouble() const;
 
+  // Of the shards that this node owns.
+  struct Progress {
+    Version freed_through{};  // It has deleted all that it can of what was freed by then.
+    std::int64_t stored_bytes = 0;
+    MonotonicTime last_deletion = MonotonicTime::min();
+  };
+  Progress progress() const;
+
  private:
   struct Spared {
     Version revision{};
     MonotonicTime expiry;
   };
 
+  // What a shard was last collected by in a full archive: its root's revision, and the points.
+  using Basis = std::pair<Version, std::vector<Version>>;
+
+  Task<Result<Collection>> Collect(ShardRoot root, std::vector<ShardRoot> earlier, Freeing freeing);
+  Task<Status> CollectInFullArchive();
+  void NoteFreedThrough(ShardId shard, Version version);
+
   const LogView& log_;
   const NodeOptions& options_;
   ArchiveIndex& index_;
   RootWriter& roots_;
-  std::vector<ShardRoot>& recoverable_roots_;
-  Version freed_by_point_{};  // The recovery point's `last_freed`.
+  StoredPoints points_{log_, roots_.archive()};
+  std::map<ShardId, Basis> bases_;
+  std::map<ShardId, Progress> progress_;
+  std::vector<ShardRoot> recoverable_roots_;  // By shard. Empty if they are not known.
+  Version freed_by_point_{};                  // The recovery point's `last_freed`.
   std::map<std::uint64_t, Spared> spared_;
   std::map<ShardId, Status> troubles_;
   Signal checkpoint_or_move_;

@@ -30,53 +30,51 @@ std::pair<std::size_t, std::int64_t> JobsWithin(std::span<const ImagePacker::Job
   return {count, bytes};
 }
 
+// Calls `visit` for each image that some view needs of the chunk's pieces up to `through`, with the
+// pieces that it has and the image before it lacks.
+template <typename Visit>
+void ForEachNeededImage(const ChunkKey& chunk, std::span<const DirtyPiece> all,
+                        std::span<const ReadableView> views, Version through, Visit visit) {
+  if (Sabotaged("forget-snapshots")) views = views.last(1);
+  const auto end = std::ranges::upper_bound(all, through, {}, &DirtyPiece::version);
+  const auto first_view_at = [&](auto piece) {
+    return piece == end
+               ? views.end()
+               : std::ranges::lower_bound(views, piece->version(), {}, &ReadableView::version);
+  };
+  const auto sees = [&chunk](const ReadableView& view) { return view.Sees(chunk); };
+  for (auto first = all.begin(), piece = first; piece != end; ++piece) {
+    const std::span viewers(first_view_at(piece), first_view_at(std::next(piece)));
+    if (viewers.empty() || (!sees(viewers.back()) && std::ranges::none_of(viewers, sees))) continue;
+    visit(std::span(std::exchange(first, std::next(piece)), std::next(piece)));
+  }
+}
+
 }  // namespace
 
-Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardRoot root,
-                                                        const ReadableView& last_view,
+Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardId shard,
+                                                        const std::vector<ReadableView>& views,
                                                         std::int64_t bytes, bool fill_set) const {
   const std::int64_t least_pack_bytes = tiers_.index().parity().least_pack_bytes;
   struct Chunks {
-    std::int64_t begun_bytes = 0;  // Of those that a commit is the first to write, and the last.
+    std::int64_t begun_bytes = 0;  // Of the images that a commit is the first in, and the last.
     std::int64_t ended_bytes = 0;
-    std::int64_t set_bytes = 0;  // Of the latter, with no chunk counting for more than a pack.
-    std::int64_t open_dropped =
-        0;  // Dropped chunks that it begins to need a base for, less those that it ends.
+    std::int64_t set_bytes = 0;  // Of the latter, with no image counting for more than a pack.
   };
   absl::btree_map<Version, Chunks> commits;
-  // Each piece of a dropped chunk that builds on earlier cells, after the version of those. That is
-  // zero if only the archive can have them.
-  std::vector<std::tuple<ChunkKey, Version, Version>> dropped;
   const auto add = [&](const ChunkKey& chunk, std::span<const DirtyPiece> all) {
-    const auto after = std::ranges::upper_bound(all, last_view.version, {}, &DirtyPiece::version);
-    if (after == all.begin()) return;
-    const Version first = all.front().version();
-    const Version last = std::prev(after)->version();
-    if (last_view.Sees(chunk)) {
-      commits[first].begun_bytes += all.front().array().layout->chunk_bytes();
-      commits[last].ended_bytes += all.front().array().layout->chunk_bytes();
-      commits[last].set_bytes +=
-          std::min(all.front().array().layout->chunk_bytes(), least_pack_bytes);
-    } else if (!Sabotaged("slice-dropped-chunk")) {
-      Version before{};
-      for (const DirtyPiece& piece : std::span(all.begin(), after)) {
-        if (!piece.Covers(chunk)) dropped.emplace_back(chunk, before, piece.version());
-        before = piece.version();
-      }
-    }
+    ForEachNeededImage(chunk, all, views, views.back().version,
+                       [&](std::span<const DirtyPiece> own) {
+                         const std::int64_t chunk_bytes = own.front().array().layout->chunk_bytes();
+                         commits[own.front().version()].begun_bytes += chunk_bytes;
+                         Chunks& last = commits[own.back().version()];
+                         last.ended_bytes += chunk_bytes;
+                         last.set_bytes += std::min(chunk_bytes, least_pack_bytes);
+                       });
   };
-  UPWELL_CO_TRY(co_await dirty_.ForEachIn(root.shard, add));
+  UPWELL_CO_TRY(co_await dirty_.ForEachIn(shard, add));
   const Version oldest = commits.empty() ? Version{} : commits.begin()->first;
-  // The new root lacks a dropped chunk, so a load under way would lay later pieces over fill.
-  for (const auto& [chunk, before, version] : dropped) {
-    if (before == Version{}) {
-      const auto images = co_await tiers_.index().Find(root, chunk);
-      co_await Yield();
-      if (images.ok() && images->empty()) continue;
-    }
-    ++commits[before].open_dropped;
-    --commits[version].open_dropped;
-  }
+
   Chunks sum;
   Slice early;
   const auto ending_at = [&](Version through) {
@@ -85,34 +83,30 @@ Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardRoot root,
   };
   for (const auto& [version, chunks] : commits) {
     sum = {sum.begun_bytes + chunks.begun_bytes, sum.ended_bytes + chunks.ended_bytes,
-           sum.set_bytes + chunks.set_bytes, sum.open_dropped + chunks.open_dropped};
+           sum.set_bytes + chunks.set_bytes};
     const bool set_is_full = sum.set_bytes >= kUsualSetPacks * least_pack_bytes;
-    if (sum.ended_bytes >= bytes && (set_is_full || !fill_set) && sum.open_dropped == 0 &&
+    if (sum.ended_bytes >= bytes && (set_is_full || !fill_set) &&
         version != commits.rbegin()->first &&
         sum.begun_bytes - sum.ended_bytes <= sum.ended_bytes / kRepeatedUploadsDivisor) {
       co_return ending_at(version);
     }
     // It takes along the commits that add no chunk.
-    if (sum.open_dropped == 0 && (early.bytes < bytes || early.bytes == sum.begun_bytes))
+    if (early.bytes < bytes || early.bytes == sum.begun_bytes)
       early = {oldest, version, sum.begun_bytes};
   }
-  co_return ending_at(last_view.version);
+  co_return ending_at(views.back().version);
 }
 
 Task<Result<std::vector<ImagePacker::Job>>> ImagePacker::JobsFor(
     ShardId shard, const std::vector<ReadableView>& views, Version after, Version through) const {
   std::vector<Job> jobs;
   const auto add = [&](const ChunkKey& chunk, std::span<const DirtyPiece> all) {
-    Version last = after;
-    for (const ReadableView& view : views) {
-      if (&view != &views.back() && Sabotaged("forget-snapshots")) continue;
-      const auto end =
-          std::ranges::upper_bound(all, std::min(view.version, through), {}, &DirtyPiece::version);
-      if (end == all.begin() || std::prev(end)->version() <= last || !view.Sees(chunk)) continue;
-      const DirtyPiece& piece = *std::prev(end);
-      last = piece.version();
-      jobs.push_back({piece.array().layout, chunk, last, piece.array().source != nullptr});
-    }
+    ForEachNeededImage(chunk, all, views, through, [&](std::span<const DirtyPiece> own) {
+      const DirtyPiece& piece = own.back();
+      if (piece.version() > after)
+        jobs.push_back(
+            {piece.array().layout, chunk, piece.version(), piece.array().source != nullptr});
+    });
   };
   UPWELL_CO_TRY(co_await dirty_.ForEachIn(shard, add));
   const std::int64_t work_bytes = std::ssize(jobs) * kSortBytesPerJob;

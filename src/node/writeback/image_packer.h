@@ -21,7 +21,7 @@ class ImagePacker {
               std::int64_t pack_bytes)
       : runtime_(runtime), tiers_(tiers), dirty_(dirty), images_(images), pack_bytes_(pack_bytes) {}
 
-  // The shard's oldest unarchived commits: about that many bytes of chunks, few of which a later
+  // The shard's oldest unarchived commits: about that many bytes of images, few of which a later
   // slice uploads again. With `fill_set`, also enough for a set of packs. It ends at the last
   // view's version if that leaves nothing.
   struct Slice {
@@ -32,8 +32,8 @@ class ImagePacker {
     // if there is none.
     Version early_end{};
   };
-  Task<Result<Slice>> NextSlice(ShardRoot root, const ReadableView& last_view, std::int64_t bytes,
-                                bool fill_set) const;
+  Task<Result<Slice>> NextSlice(ShardId shard, const std::vector<ReadableView>& views,
+                                std::int64_t bytes, bool fill_set) const;
 
   // Each version of a dirty chunk after `after` and up to `through` that some view sees, with a
   // tile's steps together.

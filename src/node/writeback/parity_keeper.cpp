@@ -109,17 +109,14 @@ void ParityKeeper::UpdateGauge() {
   for (const auto& [id, shard] : shards_) packs_without_parity_now_ += shard.lacking_count;
 }
 
-// A set may give up its parity early only if the plan also covers what the recovery point needs.
+// A smaller set frees room at once only if it also has what the recovery point needs.
 Task<Result<ParityWork>> ParityKeeper::Plan(ShardId id) {
+  const bool is_short = shards_.at(id).lacked_room || co_await roots_.room().IsShort();
+  const auto earlier = roots_.point_roots().find(id);
+  shards_.at(id).frees_now = is_short && earlier != roots_.point_roots().end();
+  if (shards_.at(id).frees_now) co_return co_await watch_.Plan(id, earlier->second, Freeing::kAll);
   if (log_.RootOf(id).pointer.empty()) co_return ParityWork();
-  const bool is_short = shards_.at(id).lacked_room || co_await roots_.IsShortOfRoom();
-  if (is_short && !roots_.recoverable_roots().empty()) {
-    const std::vector<ShardRoot> earlier(1, roots_.recoverable_roots()[Raw(id)]);
-    co_return co_await watch_.Plan(id, earlier, Freeing::kAll);
-  }
-  UPWELL_CO_LET(work, co_await watch_.Plan(id));
-  for (NewSet& set : work.sets) set.old_parity.clear();
-  co_return work;
+  co_return co_await watch_.Plan(id);
 }
 
 Task<Status> ParityKeeper::Look(ShardId id) {
@@ -144,7 +141,7 @@ Task<Status> ParityKeeper::Look(ShardId id) {
   for (NewSet& set : work->sets) {
     if (!set.replaces()) shard.lacking_count += std::ssize(set.packs);
     const auto is_unsound = [&](const StoredPack& pack) { return shard.unsound.contains(pack.id); };
-    if (std::erase_if(set.packs, is_unsound) > 0) set.old_parity.clear();
+    std::erase_if(set.packs, is_unsound);
     if (!set.replaces()) shard.unread_count += std::ssize(set.packs);
   }
   shard.has_looked = true;
@@ -158,10 +155,8 @@ Task<Status> ParityKeeper::Look(ShardId id) {
 Task<Status> ParityKeeper::StoreNextSet(ShardId id) {
   Shard& shard = shards_.at(id);
   const NewSet set = shard.work.sets.back();
-  auto stored = co_await Store(id, set.packs, shard.work.generation);
-  if (stored.code() == Code::kNoSpace && !set.old_parity.empty())
-    stored = co_await Store(id, set.packs, shard.work.generation, set.old_parity);
-  UPWELL_CO_LET(unsound, std::move(stored));
+  const bool frees = shard.frees_now && set.reason == NewSet::Reason::kFrees;
+  UPWELL_CO_LET(unsound, co_await Store(id, set.packs, shard.work.generation, frees));
   if (!set.replaces()) shard.lacking_count -= std::ssize(set.packs) - std::ssize(unsound);
   for (const ObjectId& pack : unsound) {
     woken_.insert(id);
@@ -178,13 +173,12 @@ Task<Status> ParityKeeper::StoreNextSet(ShardId id) {
 Task<Result<std::vector<ObjectId>>> ParityKeeper::Store(ShardId shard,
                                                         std::vector<StoredPack> packs,
                                                         std::uint32_t generation,
-                                                        std::string old_parity) {
+                                                        bool may_use_reserve) {
   const std::int64_t largest = std::ranges::max(packs, {}, &StoredPack::size_bytes).size_bytes;
-  if (old_parity.empty()) UPWELL_CO_TRY(co_await roots_.CheckReserve(largest));
+  if (!may_use_reserve) UPWELL_CO_TRY(co_await roots_.room().CheckReserve(largest));
   const auto memory = co_await tiers_.memory().Reserve(MemoryUse::kWriteBack, 3 * largest);
-  auto unsound =
-      co_await StoreSet(tiers_.index().pages(), shard, std::move(packs), generation, old_parity);
-  if (unsound.ok() || !old_parity.empty()) tiers_.index().shards_with_new_sets().insert(shard);
+  auto unsound = co_await StoreSet(tiers_.index().pages(), shard, std::move(packs), generation);
+  if (unsound.ok()) tiers_.index().shards_with_new_sets().insert(shard);
   co_return unsound;
 }
 

@@ -17,7 +17,7 @@ namespace upwell {
 
 // Write-back stores new packs with their parity. This makes the other sets: for packs that an older
 // release wrote or whose parity is lost, and in place of sets that are partly dead or too small.
-// The collector deletes a set once it sees the new one. Only a full archive cannot wait for that.
+// The collector deletes a set once it sees the new one. Nothing else ever does.
 class ParityKeeper {
  public:
   ParityKeeper(const LogView& log, const NodeOptions& options, RootWriter& roots,
@@ -53,7 +53,8 @@ class ParityKeeper {
     Status look_trouble;
     Status work_trouble;
     bool has_warned = false;
-    bool lacked_room = false;                   // For a set, since the last look.
+    bool frees_now = false;    // Its work was planned for all the roots that the collector keeps.
+    bool lacked_room = false;  // For a set, since the last look.
     std::map<ObjectId, MonotonicTime> unsound;  // Packs that are left out of sets until then.
   };
 
@@ -64,7 +65,7 @@ class ParityKeeper {
   Task<Status> Look(ShardId shard);
   Task<Status> StoreNextSet(ShardId shard);
   Task<Result<std::vector<ObjectId>>> Store(ShardId shard, std::vector<StoredPack> packs,
-                                            std::uint32_t generation, std::string old_parity = {});
+                                            std::uint32_t generation, bool may_use_reserve = false);
   Task<Status> ScrubSet(ShardId shard, SetName set, const ReadPace& pace,
                         std::set<std::string>& sound);
   void UpdateGauge();

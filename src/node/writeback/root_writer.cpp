@@ -13,10 +13,6 @@ constexpr int kMaxTidyRounds = 16;
 constexpr std::size_t kDiscardsAtOnce = 16;
 // An upload is worth a few tries at logging its root, for as long as an election takes.
 constexpr int kMaxLogTries = 5;
-// What it takes to free room: each shard's new index pages, and a recovery point with its base.
-constexpr std::int64_t kLeastReserveBytes = kMiB;
-constexpr std::int64_t kReserveBytesPerShard = 32 * kKiB;
-constexpr std::int64_t kReservedCatalogs = 4;
 
 }  // namespace
 
@@ -61,28 +57,33 @@ RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender&
 
 Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views,
                                  WriteBack write_back) {
-  const Status status = co_await TryToAdvance(base, std::move(views), std::move(write_back));
-  out_of_room_.erase(base.shard);
-  if (status.code() == Code::kNoSpace) out_of_room_.insert(base.shard);
+  std::int64_t added_bytes = 0;
+  const auto counted = [&](ShardUpdate& update) -> Task<Result<WrittenBack>> {
+    Result<WrittenBack> written = co_await write_back(update);
+    added_bytes = update.added_bytes();
+    co_return written;
+  };
+  const Status status =
+      co_await room_.Try(base.shard, TryToAdvance(base, views, counted), added_bytes);
+  if (status.code() != Code::kNoSpace) co_return status;
+  co_await DiscardAbandoned(base.shard);
+  // The first sweep also lets go of what an earlier owner has abandoned.
+  if (swept_.contains(base.shard) && SweptThrough(base.shard) >= views.back().version)
+    co_return status;
+  if (views.back().version == log_.machine().checkpoint().version &&
+      (co_await TryToAdvance(base, views, nullptr)).ok()) {
+    swept_[base.shard] = views.back().version;
+  }
   co_return status;
 }
 
-// Nothing is collected before a new recovery point, so cells must leave room for one. They leave as
-// much again until something has been freed, for the writes that the point must then include.
-Task<Status> RootWriter::CheckReserve(std::int64_t more_bytes) {
-  const std::optional<std::int64_t> free_bytes = co_await archive_.FreeBytes();
-  const LogState& state = log_.state();
-  const bool frees = log_.machine().checkpoint().last_freed > state.recoverable;
-  const std::int64_t reserve_bytes =
-      (frees ? 1 : 2) * (kLeastReserveBytes + std::ssize(state.shards) * kReserveBytesPerShard +
-                         kReservedCatalogs * state.catalog->charge_bytes());
-  if (!free_bytes || *free_bytes >= reserve_bytes + more_bytes) co_return Status();
-  co_return Error(Code::kNoSpace,
-                  "the archive is full, but for the room that it takes to free more");
-}
-
-Task<bool> RootWriter::IsShortOfRoom() {
-  co_return !out_of_room_.empty() || !(co_await CheckReserve(pack_bytes_)).ok();
+Version RootWriter::SweptThrough(ShardId shard) const {
+  const LogState& checkpoint = log_.machine().checkpoint();
+  if (!log_.machine().BehindCheckpoint(shard)) return checkpoint.version;
+  const auto swept = swept_.find(shard);
+  const Version through = std::max(swept != swept_.end() ? swept->second : Version{},
+                                   log_.state().shard(shard).archived_through);
+  return through >= checkpoint.last_freed ? checkpoint.version : through;
 }
 
 Task<Status> RootWriter::TryToAdvance(ShardRoot base, std::vector<ReadableView> views,
@@ -93,20 +94,21 @@ Task<Status> RootWriter::TryToAdvance(ShardRoot base, std::vector<ReadableView> 
   Attempt attempt(*this, base);
   const auto uploads = archive_.BeginUploads(ShardFolder(base.shard));
   ShardRoot root = base;
-  Result<WrittenBack> written = WrittenBack();
+  Result<WrittenBack> written = WrittenBack{log_.state().shard(base.shard).archived_through, {}};
   for (int round = 0; round < kMaxTidyRounds; ++round) {
     ShardUpdate update(tiers_.index(), root, views, pack_bytes_);
     const auto tracked = attempt.Track(update);
     // Where requests are billed, objects are free to keep and cost money to read.
     if (!archive_.is_billed()) update.JoinSmallPacks();
-    if (out_of_room_.contains(base.shard)) update.SkipCompaction();
-    if (round == 0) written = co_await write_back(update);
+    if (room_.HasRunOutFor(base.shard)) update.SkipCompaction();
+    const bool adds = round == 0 && write_back;
+    if (adds) written = co_await write_back(update);
     UPWELL_CO_TRY(written);
     Result<Semaphore::Permit> extra = Semaphore::Permit();
-    if (round == 0 && extra_) extra = co_await extra_(base, update);
+    if (adds && extra_) extra = co_await extra_(base, update);
     UPWELL_CO_TRY(extra);
     UPWELL_CO_LET(pointer, co_await update.Finish());
-    if (update.added_bytes() > 0) UPWELL_CO_TRY(co_await CheckReserve());
+    if (update.added_bytes() > 0) UPWELL_CO_TRY(co_await room_.CheckReserve());
     root.pointer = std::move(pointer);
     if (!update.more_to_free()) break;
   }

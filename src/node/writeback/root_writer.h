@@ -9,6 +9,7 @@
 #include "node/common/options.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
+#include "node/writeback/archive_room.h"
 #include "tiers/archive/shard_update.h"
 #include "tiers/tier_manager.h"
 
@@ -31,7 +32,8 @@ class RootWriter {
   void AddToEachWriteBack(Extra extra) { extra_ = std::move(extra); }
 
   // Logs a root that has `base`, what `write_back` adds, and no image that `views` cannot see. If
-  // that goes past the newest checkpoint, it waits for the next.
+  // that goes past the newest checkpoint, it waits for the next. If there is no room to add,
+  // it fails with kNoSpace, but still logs a root without those images.
   Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back);
 
   // Logs a root that replaces what is damaged in `root` with what `mend` gives the update.
@@ -50,14 +52,13 @@ class RootWriter {
   using Pause = std::shared_ptr<const GuardedArchive::Uploads>;
   Pause PauseWriteBack(ShardId shard);
 
-  // Fails with kNoSpace unless the archive could take that much more, and still free room.
-  Task<Status> CheckReserve(std::int64_t more_bytes = 0);
-  // Whether it could not take one more pack, as far as this node can tell.
-  Task<bool> IsShortOfRoom();
+  // The newest checkpoint such that the shard's root has nothing that was freed before it.
+  Version SweptThrough(ShardId shard) const;
+  // Those that the collector has last kept for recovery points.
+  std::map<ShardId, std::vector<ShardRoot>>& point_roots() { return point_roots_; }
 
-  // Those of the newest recovery point, by shard. Empty until the collector has seen one.
-  std::vector<ShardRoot>& recoverable_roots() { return recoverable_roots_; }
-
+  ArchiveRoom& room() { return room_; }
+  const ArchiveRoom& room() const { return room_; }
   GuardedArchive& archive() const { return archive_; }
   std::int64_t pack_bytes() const { return pack_bytes_; }
 
@@ -69,6 +70,7 @@ class RootWriter {
     std::vector<std::string> objects;
   };
 
+  // Without `write_back`, it only sweeps.
   Task<Status> TryToAdvance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back);
   Task<> DiscardAbandoned(ShardId shard);
   Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer,
@@ -83,8 +85,9 @@ class RootWriter {
   std::int64_t pack_bytes_;
   Extra extra_;
   std::map<ShardId, Abandoned> abandoned_;
-  std::set<ShardId> out_of_room_;  // When they last tried.
-  std::vector<ShardRoot> recoverable_roots_;
+  ArchiveRoom room_{log_, archive_, pack_bytes_};
+  std::map<ShardId, Version> swept_;  // The last views of each root that only swept.
+  std::map<ShardId, std::vector<ShardRoot>> point_roots_;
   std::map<ShardId, Pause::weak_type> pauses_;
 };
 

@@ -20,10 +20,11 @@ constexpr double kMostRateDecay = 0.5;
 
 // One pack may go past the window, so that the next is filled while the last is sent.
 UploadWindow::UploadWindow(const GuardedArchive& archive, const PieceStore& pieces,
-                           TierManager& tiers)
+                           TierManager& tiers, std::function<void()> on_stored)
     : archive_(archive),
       pieces_(pieces),
       tiers_(tiers),
+      on_stored_(std::move(on_stored)),
       window_(
           0,
           [this](const Requester&, std::int64_t, bool) {
@@ -75,6 +76,7 @@ void UploadWindow::Turn::OnStored() {
   rate = std::max(static_cast<double>(window_.sent_bytes_ - sent_before_bytes_) / Seconds(took),
                   took > window_.length_ ? kMostRateDecay * rate : rate);
   window_.Resize();
+  window_.on_stored_();
 }
 
 }  // namespace upwell

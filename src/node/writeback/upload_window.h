@@ -34,7 +34,9 @@ class UploadWindow {
     std::int64_t chunk_bytes_ = 0;
   };
 
-  UploadWindow(const GuardedArchive& archive, const PieceStore& pieces, TierManager& tiers);
+  // `on_stored` hears of each pack.
+  UploadWindow(const GuardedArchive& archive, const PieceStore& pieces, TierManager& tiers,
+               std::function<void()> on_stored);
 
   // Packs of `older` commits go first, since later ones free no room in the journal before them.
   Task<std::shared_ptr<Turn>> Take(Version older, std::int64_t pack_bytes,
@@ -49,6 +51,7 @@ class UploadWindow {
   const GuardedArchive& archive_;
   const PieceStore& pieces_;
   TierManager& tiers_;
+  const std::function<void()> on_stored_;
   Semaphore window_;
   Duration length_{};  // How long the archive should take for a full window.
   double rate_bytes_per_s_;

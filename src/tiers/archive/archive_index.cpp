@@ -26,6 +26,12 @@ Result<std::vector<ArchivedImage>> Describe(ShardId shard,
   return images;
 }
 
+std::int64_t BytesListed(std::span<const ObjectEntry> entries) {
+  std::int64_t bytes = 0;
+  for (const ObjectEntry& entry : entries) bytes += entry.size_bytes;
+  return bytes;
+}
+
 struct Need {
   std::int64_t size_bytes = 0;  // The least that the object has.
   bool is_pack = false;
@@ -199,21 +205,31 @@ Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Re
 
 Task<Result<ArchiveIndex::Survey>> ArchiveIndex::FindGarbage(ShardRoot root, Version spare_before,
                                                              std::vector<ShardRoot> earlier,
-                                                             Freeing freeing) {
+                                                             Freeing freeing,
+                                                             WantedObjects wanted) {
   std::vector<ShardRoot> roots = std::move(earlier);
   roots.push_back(root);
-  const bool is_empty = std::ranges::all_of(roots, &std::string::empty, &ShardRoot::pointer);
+  const bool is_empty =
+      wanted.empty() && std::ranges::all_of(roots, &std::string::empty, &ShardRoot::pointer);
   Needs needed;
   std::vector<Revisions> holds{{root.revision, kLatest}, {Version{}, spare_before}};
+  std::set<Version> doubted;
+  std::set<Version> lightened;
   for (const ShardRoot& kept : roots) {
+    if (kept.revision < root.revision) lightened.insert(LightenedRevision(kept.revision));
     UPWELL_CO_LET(more, co_await NeededObjects(pages_, kept));
     needed.swap(more);
     needed.merge(more);
     const Result<RootPointer> pointer = DecodePointer(kept.pointer);
-    for (const Doubt& doubt : pointer->doubts) holds.push_back({{}, doubt.revision});
+    for (const Doubt& doubt : pointer->doubts) {
+      holds.push_back({{}, doubt.revision});
+      doubted.insert(doubt.revision);
+    }
   }
+  for (const auto& [object, is_pack] : wanted) needed[object].is_pack |= is_pack;
   UPWELL_CO_LET(garbage, co_await pages_.archive().List(ShardFolder(root.shard)));
   const std::int64_t listed = std::ssize(garbage);
+  const std::int64_t listed_bytes = BytesListed(garbage);
   // A remnant's hold is on one revision, and an empty shard has no remnant left.
   const auto is_spent = [&](Revisions hold) {
     return is_empty && hold.stop <= root.revision && hold.first >= spare_before &&
@@ -237,15 +253,19 @@ Task<Result<ArchiveIndex::Survey>> ArchiveIndex::FindGarbage(ShardRoot root, Ver
   std::erase_if(garbage, [&](const ObjectEntry& entry) {
     // A deposed owner may yet collect by an old root, so a mark stays while it can protect
     // anything.
-    if (ParseRebuildMarkName(root.shard, entry.name)) return !root.pointer.empty();
+    if (ParseRebuildMarkName(root.shard, entry.name)) return !is_empty;
+    if (const auto revision = ParseDoubtCatalogName(root.shard, entry.name))
+      return *revision >= root.revision || doubted.contains(*revision);
     if (const auto hold = ParseHoldName(root.shard, entry.name)) return !is_spent(*hold);
     if (ParseParityName(root.shard, entry.name)) return sets.parity.contains(entry.name);
     const std::optional<ObjectId> object = ParseObjectName(root.shard, entry.name);
     return !object || needed.contains(*object) || sets.members.contains(object->nonce) ||
-           is_held(object->revision);
+           is_held(object->revision) || lightened.contains(object->revision);
   });
-  co_return Survey{{listed - std::ssize(garbage), met_rebuild, std::move(sets.work)},
-                   std::move(garbage)};
+  co_return Survey{
+      {listed - std::ssize(garbage), met_rebuild, std::move(sets.work), BytesListed(garbage),
+       listed_bytes - BytesListed(garbage), sets.successor_bytes},
+      std::move(garbage)};
 }
 
 Task<Result<ParityWork>> ArchiveIndex::PlanParity(ShardRoot root, std::vector<ShardRoot> earlier,
@@ -256,9 +276,9 @@ Task<Result<ParityWork>> ArchiveIndex::PlanParity(ShardRoot root, std::vector<Sh
 
 Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version spare_before,
                                                       std::vector<ShardRoot> earlier,
-                                                      Freeing freeing) {
-  UPWELL_CO_LET(survey,
-                co_await FindGarbage(std::move(root), spare_before, std::move(earlier), freeing));
+                                                      Freeing freeing, WantedObjects wanted) {
+  UPWELL_CO_LET(survey, co_await FindGarbage(std::move(root), spare_before, std::move(earlier),
+                                             freeing, std::move(wanted)));
   const std::vector<ObjectEntry>& garbage = survey.garbage;
   const auto remove = [&](std::size_t i) -> Task<Status> {
     UPWELL_CO_TRY(co_await pages_.archive().Remove(garbage[i].name));

@@ -38,10 +38,15 @@ struct IndexScrub {
   TreeScrub<ObjectId> packs;
 };
 
+using WantedObjects = std::map<ObjectId, bool>;  // Whether each is a pack.
+
 struct Collection {
   std::int64_t objects_left = 0;  // What the next will cost.
   bool met_rebuild = false;       // So nothing was deleted: see `RebuildMarkName`.
   ParityWork parity = {};         // The sets that the roots lack, or that would free more.
+  std::int64_t freed_bytes = 0;
+  std::int64_t left_bytes = 0;
+  std::int64_t successor_bytes = 0;  // As in `SetPlan`.
 };
 
 // Caches pages within `cache_bytes`; concurrent misses share a load. Each page is checksummed, and
@@ -100,10 +105,12 @@ class ArchiveIndex {
   // Deletes the shard's objects that were uploaded for a revision before `root.revision` and that
   // `root` does not need. The log can never name those again. Spares those under a
   // hold: see `HoldName` and `Doubt`. Also spares all that the `earlier` roots need, and the rest
-  // of each set that protects something: see `PlanSets`.
+  // of each set that protects something: see `PlanSets`. `wanted` is what a root that is still
+  // being copied here will need.
   Task<Result<Collection>> CollectGarbage(ShardRoot root, Version spare_before = {},
                                           std::vector<ShardRoot> earlier = {},
-                                          Freeing freeing = Freeing::kWorthwhile);
+                                          Freeing freeing = Freeing::kWorthwhile,
+                                          WantedObjects wanted = {});
 
   // How the collector and whoever makes sets tell each other of work. Each takes out what it acts
   // on.
@@ -125,7 +132,8 @@ class ArchiveIndex {
     std::vector<ObjectEntry> garbage = {};
   };
   Task<Result<Survey>> FindGarbage(ShardRoot root, Version spare_before,
-                                   std::vector<ShardRoot> earlier, Freeing freeing);
+                                   std::vector<ShardRoot> earlier, Freeing freeing,
+                                   WantedObjects wanted = {});
 
   PageStore pages_;
   Semaphore compacting_{0};

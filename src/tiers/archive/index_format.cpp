@@ -80,6 +80,16 @@ std::optional<Version> ParseRebuildMarkName(ShardId shard, const std::string& na
   return RebuildMarkName(shard, revision) == name ? std::optional(revision) : std::nullopt;
 }
 
+std::string DoubtCatalogName(ShardId shard, Version revision, Version version) {
+  return fmt::format("{}catalog-{:016x}-{:016x}", ShardFolder(shard), Raw(revision), Raw(version));
+}
+
+std::optional<Version> ParseDoubtCatalogName(ShardId shard, const std::string& name) {
+  const auto [revision, version] = NumbersIn(name);
+  if (DoubtCatalogName(shard, Version{revision}, Version{version}) != name) return std::nullopt;
+  return Version{revision};
+}
+
 // Neighbouring steps get different buckets, since one lost pack mostly holds one step.
 std::uint32_t Census::BucketOf(const ChunkKey& chunk) {
   return (Checksum(BytesOf(chunk.array)) + chunk.step) % kBuckets;

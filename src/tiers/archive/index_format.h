@@ -48,6 +48,16 @@ std::optional<Revisions> ParseHoldName(ShardId shard, const std::string& name);
 std::string RebuildMarkName(ShardId shard, Version revision);
 std::optional<Version> ParseRebuildMarkName(ShardId shard, const std::string& name);
 
+// An object with the log's catalog of that version, by which the damaged root of `revision` had
+// been swept. It stays as long as that root's `Doubt`.
+std::string DoubtCatalogName(ShardId shard, Version revision, Version version);
+// Gives the revision.
+std::optional<Version> ParseDoubtCatalogName(ShardId shard, const std::string& name);
+
+// A recovery point may have a root that the log never named: one of the log's, less the images of
+// moments that have ended. Its pages are uploaded for this revision, which no other update has.
+inline Version LightenedRevision(Version revision) { return Version{Raw(revision) + 1}; }
+
 // Where a block lies.
 struct BlockPlace {
   ObjectId object;

@@ -18,6 +18,7 @@ constexpr std::size_t kMaxDroppedStepsTried = 10;
 
 using Rows = std::vector<ImageRow>;  // In order of chunk and version.
 using Places = std::map<ImageName, BlockPlace>;
+using Views = std::vector<ReadableView>;
 using Buckets = std::uint64_t;  // A bit for each of a census.
 
 Buckets BitOf(const ChunkKey& chunk) { return Buckets{1} << Census::BucketOf(chunk); }
@@ -63,17 +64,37 @@ struct PlainEditor {
 
 class Rebuild {
  public:
-  Rebuild(ArchiveIndex& index, ShardRoot root, std::vector<ReadableView> views, Remnants remnants)
+  Rebuild(ArchiveIndex& index, ShardRoot root, Views views, Remnants remnants,
+          std::vector<Views> earlier)
       : index_(index),
         pages_(index.pages()),
         page_rows_(index.page_rows()),
         root_(std::move(root)),
         views_(std::move(views)),
-        remnants_(std::move(remnants)) {}
+        remnants_(std::move(remnants)) {
+    outlooks_.push_back({views_});
+    for (Views& one : earlier) outlooks_.push_back({std::move(one)});
+  }
 
   Task<Result<std::string>> Run(Version through);
 
  private:
+  // Views by which a lost root may have been swept.
+  struct Outlook {
+    // Whether it is its chunk's newest image, or an older one that a snapshot needs.
+    bool Keeps(const Rows& rows, std::size_t i) const {
+      return i + 1 == rows.size() || rows[i + 1].key != rows[i].key || retention.Needs(rows, i);
+    }
+
+    Views views;
+    Retention retention{views};
+  };
+  // A bucket's rows, of which the census vouches for each chunk's newest.
+  struct Proof {
+    Rows rows;
+    bool whole = false;  // It vouches for the older ones too.
+  };
+
   Task<Status> Gather(PageLink<ImageRow> link);
   Doubt DoubtAbout(const RootPointer& old, Version through) const;
   std::set<ChunkKey> Unplaced(const Doubt& doubt) const;
@@ -84,8 +105,10 @@ class Rebuild {
   void KeepNeeded(Places& places) const;
   // Whether the lost root is taken to have a dropped image that is newer than a snapshot's.
   enum class Overwrites : std::uint8_t { kAll, kSome };
-  bool Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candidates,
-             Overwrites overwrites);
+  std::optional<Proof> BestProof(const Doubt& doubt, std::uint32_t bucket, const Rows& all) const;
+  static std::optional<Proof> Prove(const Doubt& doubt, std::uint32_t bucket,
+                                    const Rows& candidates, const Outlook& outlook,
+                                    Overwrites overwrites);
   void Adopt(const Doubt& doubt, const Rows& rows, bool snapshots_are_whole);
   bool IsWholeFrom(Version revision, const ChunkKey& chunk) const;
   bool IsSeen(const ChunkKey& chunk, Version before = kLatest) const;
@@ -97,8 +120,9 @@ class Rebuild {
   PageStore& pages_;
   const std::size_t page_rows_;
   const ShardRoot root_;
-  const std::vector<ReadableView> views_;
+  const Views views_;
   const Remnants remnants_;
+  std::vector<Outlook> outlooks_;
   Places rows_;
   std::optional<std::pair<ChunkKey, ChunkKey>> lost_;  // Spans all the pages that are lost.
   std::vector<ListedPack> packs_;
@@ -214,8 +238,7 @@ Task<Status> Rebuild::Settle(Doubt& doubt) {
   co_return Status();
 }
 
-// The damaged root's own rows need no proof. The census could not give one for older images once
-// the snapshots have changed.
+// The damaged root's own rows need no proof.
 Task<Result<bool>> Rebuild::AdoptReturnedPages(const Doubt& doubt,
                                                const std::set<ChunkKey>& unplaced) {
   Places places;
@@ -245,11 +268,17 @@ Task<Result<Buckets>> Rebuild::AdoptProved(const Doubt& doubt, Buckets wanted) {
   Buckets proved = 0;
   for (std::uint32_t bucket = 0; bucket < Census::kBuckets; ++bucket) {
     const Buckets bit = Buckets{1} << bucket;
-    if ((wanted & bit) != 0 && (Prove(doubt, bucket, buckets[bucket], Overwrites::kAll) ||
-                                Prove(doubt, bucket, buckets[bucket], Overwrites::kSome))) {
-      proved |= bit;
-    }
     co_await Yield();
+    std::optional<Proof> proof;
+    if ((wanted & bit) != 0) proof = BestProof(doubt, bucket, buckets[bucket]);
+    if (!proof) continue;
+    proved |= bit;
+    if (proof->whole) whole_[doubt.revision] |= bit;
+    // No sum has the rows without a block. One may be older than the image that a stand-in is for.
+    std::erase_if(proof->rows, [this](const ImageRow& row) {
+      return row.place.size_bytes == 0 && rows_.contains({row.key, kUnknownVersion});
+    });
+    Adopt(doubt, proof->rows, proof->whole);
   }
   co_return proved;
 }
@@ -295,29 +324,46 @@ bool Rebuild::WasHiddenEarlier(const Doubt& doubt, const ImageName& name) const 
   });
 }
 
-// Each chunk's newest image, and the older ones that a snapshot needs.
 void Rebuild::KeepNeeded(Places& places) const {
-  const Retention retention(views_);
   const Rows rows = RowsOf(places);
-  for (std::size_t i = 0; i + 1 < rows.size(); ++i) {
-    if (rows[i + 1].key == rows[i].key && !retention.Needs(rows, i))
-      places.erase({rows[i].key, rows[i].version});
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    if (std::ranges::none_of(outlooks_, [&](const Outlook& one) { return one.Keeps(rows, i); }))
+      places.erase(NameOf(rows[i]));
   }
 }
 
+std::optional<Rebuild::Proof> Rebuild::BestProof(const Doubt& doubt, std::uint32_t bucket,
+                                                 const Rows& all) const {
+  std::optional<Proof> best;
+  for (const Outlook& outlook : outlooks_) {
+    Rows candidates;
+    for (std::size_t i = 0; i < all.size(); ++i) {
+      if (outlook.Keeps(all, i)) candidates.push_back(all[i]);
+    }
+    for (const Overwrites overwrites : {Overwrites::kAll, Overwrites::kSome}) {
+      std::optional<Proof> proof = Prove(doubt, bucket, candidates, outlook, overwrites);
+      if (proof && proof->whole) return proof;
+      if (!best) best = std::move(proof);
+    }
+  }
+  return best;
+}
+
 // Packs also have images of steps that were dropped. The lost root had those that were dropped
-// after its own checkpoint, and only the census can tell which they are. Such an image may be
-// the newest of a chunk of which a snapshot keeps an older one.
-bool Rebuild::Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candidates,
-                    Overwrites overwrites) {
-  const Retention retention(views_);
+// after its own views. If these are later ones, only the census can tell which. Such an image may
+// be the newest of a chunk of which a snapshot keeps an older one.
+std::optional<Rebuild::Proof> Rebuild::Prove(const Doubt& doubt, std::uint32_t bucket,
+                                             const Rows& candidates, const Outlook& outlook,
+                                             Overwrites overwrites) {
   Rows seen;
   std::map<ChunkKey, Rows> dropped;  // By step, or for an array that is gone, by array.
   for (std::size_t i = 0; i < candidates.size(); ++i) {
     const ImageRow& row = candidates[i];
-    const bool sure =
-        overwrites == Overwrites::kAll ? IsSeen(row.key) : retention.Needs(candidates, i);
-    const bool exists = LastArrayIn(views_, row.key.array, row.key.array) != ArrayId{};
+    const auto sees = [&row](const ReadableView& view) { return view.Sees(row.key); };
+    const bool sure = overwrites == Overwrites::kAll
+                          ? std::ranges::any_of(outlook.views | std::views::reverse, sees)
+                          : outlook.retention.Needs(candidates, i);
+    const bool exists = LastArrayIn(outlook.views, row.key.array, row.key.array) != ArrayId{};
     (sure ? seen : dropped[{row.key.array, exists ? row.key.step : 0}]).push_back(row);
   }
   const auto sum_of = [bucket](const Rows& rows) {
@@ -346,16 +392,9 @@ bool Rebuild::Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candid
     }
     Census census;
     census.Add(seen);
-    const bool whole = census.kept[bucket] == doubt.census.kept[bucket];
-    if (whole) whole_[doubt.revision] |= Buckets{1} << bucket;
-    // No sum has the rows without a block. One may be older than the image that a stand-in is for.
-    std::erase_if(seen, [this](const ImageRow& row) {
-      return row.place.size_bytes == 0 && rows_.contains({row.key, kUnknownVersion});
-    });
-    Adopt(doubt, seen, whole);
-    return true;
+    return Proof{std::move(seen), census.kept[bucket] == doubt.census.kept[bucket]};
   }
-  return false;
+  return std::nullopt;
 }
 
 // Unless the older rows are proved too, a snapshot from before a chunk's newest finds a stand-in.
@@ -483,8 +522,10 @@ Task<Status> ReadAll(PageStore& pages, ShardId shard, PageRef top) {
 }  // namespace
 
 Task<Result<std::string>> RebuildIndex(ArchiveIndex& index, ShardRoot root, Version through,
-                                       std::vector<ReadableView> views, Remnants remnants) {
-  Rebuild rebuild(index, std::move(root), std::move(views), std::move(remnants));
+                                       std::vector<ReadableView> views, Remnants remnants,
+                                       std::vector<Views> earlier) {
+  Rebuild rebuild(index, std::move(root), std::move(views), std::move(remnants),
+                  std::move(earlier));
   co_return co_await rebuild.Run(through);
 }
 

@@ -30,8 +30,12 @@ struct Remnants {
 // meanwhile. Only reads and adds, so an attempt that is abandoned harms nothing.
 //
 // It reads every pack that has an image in a lost page, and holds the shard's rows in memory.
+//
+// The census counts what the root kept for the views of its own day, so `earlier` must have those
+// if anything has been freed since. Views that it did not have only cost time.
 Task<Result<std::string>> RebuildIndex(ArchiveIndex& index, ShardRoot root, Version through,
-                                       std::vector<ReadableView> views, Remnants remnants);
+                                       std::vector<ReadableView> views, Remnants remnants,
+                                       std::vector<std::vector<ReadableView>> earlier = {});
 
 // A root of format 1 needs these two, in this order, before it can be rebuilt. Each reads the whole
 // index. The first gives every image of fill a tombstone, as it cannot tell which of them hide

@@ -92,6 +92,8 @@ SetPlan PlanSets(ShardId shard, std::span<const ObjectEntry> listing,
     plan.parity.insert(set.entry->name);
     plan.members.insert(set.name.nonces.begin(), set.name.nonces.end());
     if (!set.whole) continue;
+    if (set.present.size() > 1)
+      plan.successor_bytes = std::max(plan.successor_bytes, set.entry->size_bytes);
     StoredPacks live;
     std::int64_t dead_bytes = 0;
     for (const StoredPack& pack : set.present) {
@@ -101,7 +103,7 @@ SetPlan PlanSets(ShardId shard, std::span<const ObjectEntry> listing,
     if (held) continue;
     // It is worth reading two bytes for each that is freed.
     if (dead_bytes > 0 && (freeing == Freeing::kAll || 2 * dead_bytes >= BytesIn(live))) {
-      smaller.push_back({std::move(live), NewSet::Reason::kFrees, set.entry->name});
+      smaller.push_back({std::move(live), NewSet::Reason::kFrees});
     } else if (live.size() <= kMostPacksOfThinSet && LargestIn(live) >= options.least_pack_bytes) {
       thin.push_back(std::move(live));
     }

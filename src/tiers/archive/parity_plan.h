@@ -27,7 +27,6 @@ struct NewSet {
 
   std::vector<StoredPack> packs;
   Reason reason = Reason::kProtects;
-  std::string old_parity = {};  // Of a set that frees. No needed pack but these relies on it.
 };
 
 struct ParityWork {
@@ -46,6 +45,7 @@ struct SetPlan {
   std::set<std::string> parity;     // What must stay.
   std::set<std::uint64_t> members;  // The nonces of those sets' packs, which must stay with it.
   ParityWork work;
+  std::int64_t successor_bytes = 0;  // The most that it could take to replace one by a smaller set.
 };
 
 // A set stays whole while it is the best that some needed or held pack has. The order of sets does

@@ -36,7 +36,7 @@ Task<Status> CheckRange(PageStore& pages, std::string name, std::int64_t offset,
 
 Task<Result<std::vector<ObjectId>>> StoreSet(PageStore& pages, ShardId shard,
                                              std::vector<StoredPack> packs,
-                                             std::uint32_t generation, std::string old_parity) {
+                                             std::uint32_t generation) {
   std::vector<ObjectId> unsound;
   ParityHeader header;
   XorSum sum(pages.runtime());
@@ -53,8 +53,7 @@ Task<Result<std::vector<ObjectId>>> StoreSet(PageStore& pages, ShardId shard,
     header.members.push_back({pack.id, static_cast<std::uint32_t>(pack.size_bytes), 0, checksum});
     co_await sum.Add(parts);
   }
-  if (header.members.empty() || (!old_parity.empty() && !unsound.empty())) co_return unsound;
-  if (!old_parity.empty()) UPWELL_CO_TRY(co_await pages.archive().Remove(old_parity));
+  if (header.members.empty()) co_return unsound;
   UPWELL_CO_TRY(co_await UploadParity(pages, ParityName(shard, header.Name(generation)), header,
                                       sum.parts()));
   co_return unsound;

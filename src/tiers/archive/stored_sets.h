@@ -11,12 +11,9 @@ namespace upwell {
 
 // Reads the packs, one at a time, and stores the parity of those that are sound. Gives the others:
 // parity must never vouch for damage. It takes up to three times the largest one's size in memory.
-//
-// In a full archive, the new parity may take the room of `old_parity`. That is removed only once
-// all the packs have proved sound. Otherwise nothing is stored.
 Task<Result<std::vector<ObjectId>>> StoreSet(PageStore& pages, ShardId shard,
                                              std::vector<StoredPack> packs,
-                                             std::uint32_t generation, std::string old_parity = {});
+                                             std::uint32_t generation);
 
 // Is awaited after each request, with the bytes that it read. May be empty.
 using ReadPace = std::function<Task<>(std::int64_t bytes)>;

@@ -27,11 +27,15 @@ std::vector<ObjectEntry> Listing(const std::map<std::string, std::string>& place
 
 }  // namespace
 
+std::int64_t SimArchive::used_bytes() const {
+  std::int64_t bytes = 0;
+  for (const auto& [name, object] : objects) bytes += std::ssize(object);
+  return bytes;
+}
+
 std::optional<std::int64_t> SimArchive::Room() const {
   if (!capacity_bytes) return std::nullopt;
-  std::int64_t room = *capacity_bytes;
-  for (const auto& [name, object] : objects) room -= std::ssize(object);
-  return room;
+  return std::max<std::int64_t>(*capacity_bytes - used_bytes(), 0);
 }
 
 Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
@@ -53,7 +57,8 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     ++billed_calls;
     if (read_only || (unwritable && name.starts_with(*unwritable))) return ReadOnly();
     const Bytes object = Bytes::Join(parts);
-    if (full || Room().value_or(INT64_MAX) < std::ssize(object))
+    if (full || (full_for_parity && name.ends_with(".parity")) ||
+        Room().value_or(INT64_MAX) < std::ssize(object))
       return Error(Code::kNoSpace, "the simulated archive is full");
     // An object of checksums may gain more, but none of them may ever differ.
     static const std::regex kOfChecksums(R"(manifests/[0-9a-f]{16}-0{8}[0-9a-f]{8}(\.copy)?)");

@@ -24,7 +24,10 @@ class SimArchive final : public Archive, public Service {
   Task<Result<std::uint64_t>> Identify() override {
     co_return has_gateways ? Checksum(Process::Current().host(), identity) : identity;
   }
-  Task<std::optional<std::int64_t>> FreeBytes() override { co_return Room(); }
+  Task<std::optional<std::int64_t>> FreeBytes() override {
+    co_return is_quota ? std::optional(INT64_MAX / 8) : Room();
+  }
+  std::int64_t used_bytes() const;
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
@@ -62,7 +65,9 @@ class SimArchive final : public Archive, public Service {
   bool spoils_parity = false;   // All of it reads as damaged, so one bad pack is a loss.
   bool billed = false;
   bool full = false;
+  bool full_for_parity = false;  // As if another program took the room at just that instant.
   std::optional<std::int64_t> capacity_bytes;
+  bool is_quota = false;  // Nobody can then see how much of that is left.
   bool read_only = false;
   std::optional<std::string> unwritable;  // A folder that takes no objects.
   double garble_chance = 0;               // That one `Get` gives a flipped bit.

@@ -1,0 +1,137 @@
+#include "node/writeback/history_room.h"
+
+#include "log/encoding.h"
+
+namespace upwell {
+namespace {
+
+// History gives way to nobody in particular once the archive has stored this many times what is
+// free, and only if it holds more than is free.
+constexpr std::int64_t kMostStoredPerFree = 3;
+// Less than this is not worth anyone's undo, since it takes as much to free it.
+constexpr std::int64_t kLeastWorthwhileBytes = 256 * kKiB;
+// Other nodes collect too, and smaller sets of parity come one after another.
+constexpr int kCalmPeriods = 2;
+constexpr int kCalmPeriodsWhenFull = 4;
+constexpr int kRestsPerCount = 20;
+
+}  // namespace
+
+void HistoryRoom::OnRecord(const AppliedRecord& applied) {
+  const auto& edits = applied.record.change().edits();
+  if (applied.outcome.status.ok() && !edits.empty() && edits[0].history().has_forget_through())
+    gave_way_at_ = applied.outcome.version;
+}
+
+// What has been freed already may be enough, so it waits until that has been deleted.
+Task<> HistoryRoom::Run() {
+  std::optional<Version> freed_before_full;
+  for (MonotonicTime busy_at = Now();;) {
+    co_await Sleep(options_.upkeep_period / 2);
+    const bool full = roots_.room().IsFull();
+    if (!full) freed_before_full.reset();
+    if (full && !freed_before_full) {
+      freed_before_full = log_.state().last_freed;
+      busy_at = Now();
+    }
+    const Collector::Progress collected = collector_.progress();
+    if (collected.freed_through < std::max(gave_way_at_, freed_before_full.value_or(Version{})))
+      busy_at = Now();
+    if (full) busy_at = std::max(busy_at, collected.last_deletion);
+    const Duration calm = (full ? kCalmPeriodsWhenFull : kCalmPeriods) * options_.upkeep_period;
+    if (Now() < busy_at + calm || log_.state().catalog->moments().empty()) continue;
+    // The next turn tries again.
+    std::ignore = co_await (full ? GiveWayToWaitingWrites() : LeaveRoomFree());
+  }
+}
+
+// The writes may compress to anything, so no more than half of the history goes at a time.
+Task<Status> HistoryRoom::GiveWayToWaitingWrites() {
+  if (Now() < rests_until_) co_return Status();
+  HeldRoom held(log_.state().catalog);
+  std::int64_t waiting_bytes = 0;
+  const MonotonicTime began = Now();
+  const Status counted = co_await Count(held, /*at_once=*/true, waiting_bytes);
+  rests_until_ = Now() + kRestsPerCount * (Now() - began) + kCalmPeriods * options_.upkeep_period;
+  UPWELL_CO_TRY(counted);
+  if (!roots_.room().IsFull() || ForAllShards(log_, held.total_bytes()) < kLeastWorthwhileBytes)
+    co_return Status();
+  rests_until_ = Now();
+  co_return co_await Forget(held.Choose(std::min(waiting_bytes, held.total_bytes() / 2) + 1));
+}
+
+Task<Status> HistoryRoom::LeaveRoomFree() {
+  const std::optional<std::int64_t> free_bytes = co_await roots_.archive().FreeBytes();
+  if (!free_bytes ||
+      ForAllShards(log_, collector_.progress().stored_bytes) <= kMostStoredPerFree * *free_bytes) {
+    co_return Status();
+  }
+  const Version point = log_.state().recoverable;
+  if (Now() < counts_again_at_ || (point == counted_point_ && counted_bytes_ <= *free_bytes))
+    co_return Status();
+  HeldRoom held(log_.state().catalog);
+  std::int64_t waiting_bytes = 0;
+  const MonotonicTime began = Now();
+  const Status counted = co_await Count(held, /*at_once=*/false, waiting_bytes);
+  counts_again_at_ = Now() + kRestsPerCount * (Now() - began);
+  UPWELL_CO_TRY(counted);
+  counted_point_ = point;
+  counted_bytes_ = ForAllShards(log_, held.total_bytes());
+  if (counted_bytes_ < kLeastWorthwhileBytes) counted_bytes_ = 0;
+  const std::optional<std::int64_t> still_free = co_await roots_.archive().FreeBytes();
+  if (!still_free || counted_bytes_ <= std::max<std::int64_t>(*still_free, 0)) co_return Status();
+  co_return co_await Forget(held.Choose(held.total_bytes() / (kMostStoredPerFree + 1)));
+}
+
+Task<Status> HistoryRoom::Count(HeldRoom& held, bool at_once, std::int64_t& waiting_bytes) {
+  const Version gave_way_at = gave_way_at_;
+  const Version point = log_.state().recoverable;
+  const auto add = [&](const ChunkKey& chunk, Version version, Version next, std::int64_t bytes) {
+    const SnapshotEntry* holder = held.HolderOf(chunk, version, next);
+    const bool is_present_in_point =
+        holder != nullptr && version <= point && point <= holder->version;
+    if (holder != nullptr && !(at_once && is_present_in_point)) held.Add(*holder, bytes);
+  };
+  const auto add_waiting = [&](const ChunkKey& chunk, std::span<const DirtyPiece> pieces) {
+    for (std::size_t i = 0; i < pieces.size(); ++i) {
+      if (pieces[i].clears()) continue;
+      const Version next = i + 1 < pieces.size() ? pieces[i + 1].version() : kLatest;
+      const std::int64_t bytes = pieces[i].array().layout->chunk_bytes();
+      if (next == kLatest) waiting_bytes += bytes;
+      add(chunk, pieces[i].version(), next, bytes);
+    }
+  };
+  for (const ShardId shard : log_.SeatedShards()) {
+    if (!log_.Owns(shard)) continue;
+    if (at_once) UPWELL_CO_TRY(co_await dirty_.ForEachIn(shard, add_waiting));
+    for (ChunkKey after;; co_await Yield()) {
+      const auto images = co_await index_.ImagesAfter(log_.RootOf(shard), after);
+      if (images.code() != Code::kDataLoss) UPWELL_CO_TRY(images);
+      if (!images.ok() || images->empty()) break;
+      after = images->back().chunk;
+      for (auto image = images->begin(); image != images->end(); ++image) {
+        const auto next = std::next(image);
+        const bool is_last = next == images->end() || next->chunk != image->chunk;
+        add(image->chunk, image->version, is_last ? kLatest : next->version, image->size_bytes);
+      }
+    }
+  }
+  if (gave_way_at == gave_way_at_) co_return Status();
+  co_return Error(Code::kOutdated, "history has given way meanwhile");
+}
+
+Task<Status> HistoryRoom::Forget(std::map<std::string, Version> through) {
+  std::vector<pb::Record> records;
+  for (const auto& [subject, version] : through) {
+    pb::Change& change = *records.emplace_back().mutable_change();
+    SetId({runtime_.Random(), runtime_.Random()}, &change);
+    change.set_began(Raw(log_.state().version));
+    pb::HistoryEdit& edit = *change.add_edits()->mutable_history();
+    edit.set_name(subject);
+    edit.set_forget_through(Raw(version));
+  }
+  if (records.empty()) co_return Status();
+  co_return co_await appender_.Propose(std::move(records));
+}
+
+}  // namespace upwell

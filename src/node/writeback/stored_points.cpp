@@ -1,0 +1,59 @@
+#include "node/writeback/stored_points.h"
+
+#include "node/archive/recovery_points.h"
+#include "node/writeback/light_points.h"
+
+namespace upwell {
+
+void StoredPoints::OnRecord(const pb::Record& record) {
+  if (record.has_recoverable()) {
+    unlogged_.clear();
+    read_.clear();
+  }
+  const LogMachine& machine = log_.machine();
+  if ((!record.has_archived() && !record.has_checkpoint()) ||
+      log_.state().recoverable >= machine.checkpoint().version ||
+      std::ranges::any_of(log_.AllShards(),
+                          [&](ShardId shard) { return machine.BehindCheckpoint(shard); })) {
+    return;
+  }
+  for (const ShardId shard : log_.AllShards()) {
+    std::vector<ShardRoot>& roots = unlogged_[shard];
+    if (roots.empty() || roots.back().revision != log_.state().shard(shard).revision)
+      roots.push_back(log_.RootOf(shard));
+  }
+}
+
+// The roots are noted before the listing. A point that it misses has those roots or later ones, or
+// is a lighter form of one that it shows.
+Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
+  const LogState checkpoint = log_.machine().checkpoint();
+  Needed needed{.recoverable = log_.state().recoverable, .lightened_through = checkpoint.version};
+  for (const ShardId shard : log_.SeatedShards()) {
+    if (log_.Owns(shard)) needed.shards.push_back({log_.RootOf(shard), unlogged_[shard]});
+  }
+  const Result<RecoveryPoints> listed = co_await RecoveryPoints::List(archive_);
+  if (listed.code() == Code::kNotFound && needed.recoverable == Version{}) co_return needed;
+  UPWELL_CO_TRY(listed);
+  std::erase_if(read_, [&](const auto& point) { return !listed->all().contains(point.first); });
+  for (const Version taken_at : listed->all()) {
+    if (taken_at < needed.recoverable) continue;
+    if (!read_.contains(taken_at)) {
+      UPWELL_CO_LET(point, co_await ReadRecoveryPoint(archive_, taken_at));
+      read_.emplace(taken_at, std::move(point));
+    }
+    const LogState& point = read_.at(taken_at);
+    if (point.version < needed.recoverable) continue;
+    needed.points.push_back(taken_at);
+    if (HasEndedMoments(point, checkpoint)) needed.lightened_through = needed.recoverable;
+    for (auto& [newest, of_points] : needed.shards) {
+      const ShardEntry& shard = point.shard(newest.shard);
+      of_points.push_back({newest.shard, shard.revision, shard.root});
+    }
+  }
+  if (needed.points.empty())
+    co_return Error(Code::kOutdated, "the recovery point is being replaced");
+  co_return needed;
+}
+
+}  // namespace upwell
