@@ -24,6 +24,7 @@ moves the window, and a reverted array gets what the groups above have declared.
 **A wrong guess.** At first any change of an array's window also moved its group's. The model of declared datasets caught that: an array's `retain` freed
 a neighbour's steps.
 
-**Cost.** A commit that may move a group's window reads the attributes of all of the group's arrays.
+**Cost.** A commit that may move a group's window reads the attributes of all of the group's arrays. A window from 0.4.0 also waits for
+the members that were inferred, which may be a climatology. `status` names it until `set_members` is called.
 
 **Tests.** `tests/python/test_published.py`, and the model in `tests/python/stateful/declared`, which had the same mistake.

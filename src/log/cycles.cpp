@@ -74,7 +74,7 @@ bool HasAllSteps(const Catalog& catalog, const std::string& cycle, const CycleRu
       return !entry.array || !IsVariableOfGroup(*entry.array) || !are_all(entry.array->published);
     });
   };
-  if (std::ranges::count_if(counted, may_be_done) < rule.count) return false;
+  if (!may_be_done(cycle) || std::ranges::count_if(counted, may_be_done) < rule.count) return false;
 
   const std::string dim = cover.StepsDimOf(cycle);
   const Publication whole = Publication::Of(catalog, cycle, dim);
@@ -110,7 +110,10 @@ std::map<std::string, CycleRule> CyclesToJudge(const CatalogDraft& draft,
                          (array->published.CountIn(0, kMaxExtent) < rule->steps
                               ? FinishOf(catalog, name).empty()
                               : !FinishOf(catalog, name).empty() && !draft.IsNewcomer(*array));
-      if (!stays) cycles.emplace(name, *rule);
+      // A member's first variable may show that its steps run along another dimension.
+      const bool joins =
+          array != nullptr && draft.state().level >= Level::kRelease06 && draft.IsNewcomer(*array);
+      if (!stays || joins) cycles.emplace(name, *rule);
     }
   };
   for (const std::string& group : draft.edited_groups()) add_around(group, nullptr);

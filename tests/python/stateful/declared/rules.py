@@ -169,12 +169,16 @@ class Catalog:
         with fewer members than were declared."""
         variables = {path for path in self.cover(called, dim) if not self.arrays[path].is_label}
 
+        def is_apart(member):
+            own = self.directly_in(member, self.dim(member))
+            return self.dim(member) != dim and any(not self.arrays[one].is_label for one in own)
+
         def lacks(path):
             group = self.groups[path]
             counted = self.matches(path, group.cycle_members) if group.member_count else []
             if sum(self.has_variables(member, dim) for member in counted) < group.member_count:
                 return True
-            others = set(self.members(path)).difference(counted)
+            others = {m for m in self.members(path) if m not in counted and not is_apart(m)}
             return not all(any(within(one, member) for one in variables) for member in others)
 
         inner = [g for g in self.groups if within(g, called) and self.declares_members(g)]
