@@ -37,7 +37,7 @@ int DepthOf(const std::string& name) {
 std::string_view NameIn(const std::string& key) { return key; }
 std::string_view NameIn(const std::pair<std::string, Version>& key) { return key.first; }
 
-// Visits the entries of `top` and of the names below it, leaping over those that lie too deep.
+// Visits the first entry of `top` and of each name below it, leaping over those that lie too deep.
 template <typename Map, typename Visit>
 bool Walk(const Map& entries, const std::string& top, std::optional<int> levels, Visit visit) {
   const auto seek = [&entries](const std::string& name) {
@@ -47,9 +47,8 @@ bool Walk(const Map& entries, const std::string& top, std::optional<int> levels,
       return entries.lower_bound({name, Version{}});
     }
   };
-  for (auto entry = seek(top); entry != entries.end() && NameIn(entry->first) == top; ++entry) {
-    if (!visit(*entry)) return false;
-  }
+  if (const auto own = seek(top); own != entries.end() && NameIn(own->first) == top && !visit(*own))
+    return false;
   if (levels == 0) return true;
   const std::string prefix = top.empty() ? "" : top + "/";
   for (auto entry = seek(prefix);
@@ -62,7 +61,8 @@ bool Walk(const Map& entries, const std::string& top, std::optional<int> levels,
     if (slash != std::string::npos) {
       entry = seek(std::string(name.substr(0, slash)) + char{'/' + 1});
     } else if (visit(*entry)) {
-      ++entry;
+      if (++entry != entries.end() && NameIn(entry->first) == name)
+        entry = seek(std::string(name) + '\0');
     } else {
       return false;
     }
@@ -140,10 +140,21 @@ std::shared_ptr<const ArrayEntry> Catalog::Find(ArrayId id, const SnapshotEntry&
   return seen ? array : nullptr;
 }
 
+std::shared_ptr<const ArrayEntry> Catalog::FindSeenAt(ArrayId id, Version version) const {
+  auto array = Find(id, {.version = version});
+  if (array && history_.NewestViewer(array->spec.name, Version{Raw(version) + 1}) == version)
+    return array;
+  if (copies_ == 0) return nullptr;
+  for (const auto& [name, snapshot] : snapshots) {
+    if (snapshot->version == version && Find(id, *snapshot)) return Find(id, *snapshot);
+  }
+  return nullptr;
+}
+
 std::shared_ptr<const ArrayEntry> Catalog::FindLatest(ArrayId id) const {
   if (auto array = Find(id)) return array;
-  const auto* last = history_.by_id().Before({id, kLatest});
-  return last != nullptr && last->first.first == id ? last->second->array : nullptr;
+  const FormerEntry* last = history_.Before(id, kLatest);
+  return last != nullptr ? last->array : nullptr;
 }
 
 std::shared_ptr<const ArrayEntry> Catalog::FindReadable(const ChunkKey& chunk) const {
@@ -152,16 +163,44 @@ std::shared_ptr<const ArrayEntry> Catalog::FindReadable(const ChunkKey& chunk) c
   std::shared_ptr<const ArrayEntry> widest;
   const auto consider = [&](const std::shared_ptr<const ArrayEntry>& array) {
     if (keeps(array) &&
-        (!widest || array->InsideOf(chunk).cell_count() >= widest->InsideOf(chunk).cell_count()))
+        (!widest || array->InsideOf(chunk).cell_count() > widest->InsideOf(chunk).cell_count()))
       widest = array;
   };
-  for (const FormerEntry* former = history_.At(chunk.array, Version{}); former != nullptr;
-       former = history_.At(chunk.array, former->until)) {
+  // Between two reverts an array only grows and drops, so most of its entries need no look.
+  for (const FormerEntry* former = history_.Before(chunk.array, kLatest); former != nullptr;) {
     consider(former->array);
+    const Box inside = former->array->InsideOf(chunk);
+    const Range& steps = inside[former->array->layout->order_dim];
+    const bool is_widest = keeps(former->array) || inside.cell_count() == 0;
+    former = history_.LastUnlike(*former, [&](const ArrayEntry& earlier) {
+      return earlier.reverted_at == former->array->reverted_at &&
+             (is_widest || earlier.dropped.Covers(steps.start, steps.stop));
+    });
   }
   if (copies_ == 0) return widest;
-  for (const auto& [name, snapshot] : snapshots) consider(Find(chunk.array, *snapshot));
+  for (const auto& [name, snapshot] : snapshots) {
+    if (snapshot->copy) consider(Find(chunk.array, *snapshot));
+  }
   return widest;
+}
+
+Version Catalog::NextVersionWith(const ChunkKey& chunk, Version version) const {
+  if (copies_ > 0) return version;
+  const FormerEntry* former = history_.At(chunk.array, version);
+  const auto array = former != nullptr ? former->array : Find(chunk.array);
+  if (!array) return kLatest;
+  if (!array->IsFreed(chunk)) {
+    return std::min(history_.NextSnapshotOver(array->spec.name, version),
+                    former != nullptr ? former->until : kLatest);
+  }
+  Version next = kLatest;  // Only a revert can have brought it back.
+  for (auto later = FindLatest(chunk.array); later->reverted_at > array->reverted_at;) {
+    next = later->reverted_at;
+    const FormerEntry* before = history_.Before(chunk.array, Version{Raw(next) + 1});
+    if (before == nullptr || before->array->reverted_at >= next) return version;
+    later = before->array;
+  }
+  return next;
 }
 
 const std::string& Catalog::LatestName(std::uint64_t id, const std::string& seen) const {
@@ -282,9 +321,9 @@ bool Catalog::ForEachBelow(const std::string& name, const SnapshotEntry* snapsho
            visit_seen({entry.first, source.arrays.at(entry.second), nullptr});
   };
   const auto former = [&](const auto& entry) {
-    const FormerEntry& then = *entry.second;
-    return former_of(then.name) != &then || (!then.array && !then.group) ||
-           visit_seen({then.name, then.array, then.group});
+    const FormerEntry* then = former_of(entry.second->name);
+    return then == nullptr || (!then->array && !then->group) ||
+           visit_seen({then->name, then->array, then->group});
   };
   return Walk(source.groups, top, levels, group) && Walk(source.names, top, levels, array) &&
          (!looks_back || Walk(history_.by_name(), top, levels, former));

@@ -124,10 +124,14 @@ class Catalog {
   std::shared_ptr<const ArrayEntry> Find(ArrayId id) const;
   // As one of this catalog's snapshots sees it.
   std::shared_ptr<const ArrayEntry> Find(ArrayId id, const SnapshotEntry& snapshot) const;
+  // As any of its snapshots of that version sees it.
+  std::shared_ptr<const ArrayEntry> FindSeenAt(ArrayId id, Version version) const;
   // The present one, or else the newest that a snapshot sees.
   std::shared_ptr<const ArrayEntry> FindLatest(ArrayId id) const;
   // The chunk's array in the present, or else in a snapshot. Null if all have freed the chunk.
   std::shared_ptr<const ArrayEntry> FindReadable(const ChunkKey& chunk) const;
+  // No snapshot from `version` on, and before the result, has the chunk.
+  Version NextVersionWith(const ChunkKey& chunk, Version version) const;
   // The name by which rights go, for an array or group that a snapshot knows as `seen`: its present
   // one, or else the last that it had.
   const std::string& LatestName(std::uint64_t id, const std::string& seen) const;

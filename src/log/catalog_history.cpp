@@ -1,8 +1,10 @@
 #include "log/catalog_history.h"
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
 
+#include "base/bytes.h"
 #include "log/catalog_rules.h"
 #include "log/encoding.h"
 #include "log/references.h"
@@ -10,6 +12,16 @@
 
 namespace upwell {
 namespace {
+
+constexpr int kNewestSnapshotsTried = 4;
+
+// Zero only for a snapshot that is no moment.
+std::uint64_t DigestOfLeftOut(const pb::Moment* moment) {
+  if (moment == nullptr) return 0;
+  std::uint64_t digest = 0;
+  for (const std::string& name : moment->left_out()) digest = Checksum(name, digest);
+  return digest | 1U;
+}
 
 Version After(Version version) { return Version{Raw(version) + 1}; }
 
@@ -39,6 +51,9 @@ void CatalogHistory::AddSnapshot(const std::string& subject, Version version,
                                  std::shared_ptr<const pb::Moment> moment) {
   if (!snapshots_.contains({subject, version})) snapshots_.Set({subject, version}, {});
   Viewers& viewers = snapshots_.Edit({subject, version});
+  if (moment && viewers.moment)
+    by_left_out_.Erase({subject, DigestOfLeftOut(viewers.moment.get()), version});
+  by_left_out_.Set({subject, DigestOfLeftOut(moment.get()), version}, moment);
   viewers.has_snapshot |= !moment;
   if (moment) viewers.moment = std::move(moment);
 }
@@ -47,6 +62,7 @@ void CatalogHistory::RemoveSnapshot(const std::string& subject, Version version,
   Viewers& viewers = snapshots_.Edit({subject, version});
   viewers.has_snapshot &= is_moment;
   const auto moment = is_moment ? std::exchange(viewers.moment, nullptr) : nullptr;
+  by_left_out_.Erase({subject, DigestOfLeftOut(moment.get()), version});
   if (!viewers.has_snapshot && !viewers.moment) snapshots_.Erase({subject, version});
   const auto sees_as_much = [&moment](const Viewers& others) {
     return others.has_snapshot ||
@@ -139,21 +155,67 @@ const FormerEntry* CatalogHistory::At(ArrayId id, Version version) const {
   return FirstAfter(by_id_, id, version);
 }
 
+const FormerEntry* CatalogHistory::Before(ArrayId id, Version until) const {
+  const auto* last = by_id_.Before({id, until});
+  return last != nullptr && last->first.first == id ? last->second.get() : nullptr;
+}
+
+const FormerEntry* CatalogHistory::LastUnlike(
+    const FormerEntry& former, const std::function<bool(const ArrayEntry&)>& alike) const {
+  const ArrayId id = former.array->id();
+  const FormerEntry* high = Before(id, former.until);
+  if (high == nullptr || !alike(*high->array)) return high;
+  const FormerEntry* unlike = At(id, Version{});
+  if (alike(*unlike->array)) return nullptr;
+  for (std::uint64_t alike_from = Raw(high->until); alike_from - Raw(unlike->until) > 1;) {
+    const std::uint64_t middle = std::midpoint(Raw(unlike->until), alike_from);
+    const FormerEntry* next = At(id, Version{middle - 1});
+    if (alike(*next->array)) {
+      alike_from = middle;
+    } else {
+      unlike = next;
+    }
+  }
+  return unlike;
+}
+
+Version CatalogHistory::NextSnapshotOver(const std::string& name, Version version) const {
+  Version next = kLatest;
+  for (std::string subject = name;; subject = ParentOf(subject)) {
+    const auto found = snapshots_.lower_bound({subject, version});
+    if (found != snapshots_.end() && found->first.first == subject)
+      next = std::min(next, found->first.second);
+    if (subject.empty()) return next;
+  }
+}
+
+std::optional<Version> CatalogHistory::NewestViewerIn(const std::string& subject,
+                                                      const std::string& name,
+                                                      Version until) const {
+  for (int i = 0; i < kNewestSnapshotsTried; ++i) {
+    const auto* last = snapshots_.Before({subject, until});
+    if (last == nullptr || last->first.first != subject) return std::nullopt;
+    until = last->first.second;
+    if (last->second.has_snapshot || !LeavesOut(*last->second.moment, name)) return until;
+  }
+  // Thousands of moments may leave the name out, so each set of names is asked only once.
+  std::optional<Version> newest;
+  for (auto first = by_left_out_.lower_bound({subject, 0, Version{}});
+       first != by_left_out_.end() && std::get<0>(first->first) == subject;
+       first = by_left_out_.lower_bound({subject, std::get<1>(first->first), kLatest})) {
+    const auto& [unused, digest, version] = first->first;
+    if (version >= until || (first->second && LeavesOut(*first->second, name))) continue;
+    newest = std::max(newest.value_or(Version{}),
+                      std::get<2>(by_left_out_.Before({subject, digest, until})->first));
+  }
+  return newest;
+}
+
 std::optional<Version> CatalogHistory::NewestViewer(const std::string& name, Version until) const {
   if (snapshots_.empty()) return std::nullopt;
   std::optional<Version> newest;
   for (std::string subject = name;; subject = ParentOf(subject)) {
-    const auto* snapshot = snapshots_.Before({subject, until});
-    const auto is_of_subject = [&] {
-      return snapshot != nullptr && snapshot->first.first == subject;
-    };
-    while (is_of_subject() && !snapshot->second.has_snapshot &&
-           LeavesOut(*snapshot->second.moment, name)) {
-      snapshot = snapshots_.Before(snapshot->first);
-    }
-    if (is_of_subject()) {
-      newest = std::max(newest.value_or(Version{}), snapshot->first.second);
-    }
+    newest = std::max(newest, NewestViewerIn(subject, name, until));
     if (subject.empty()) break;
   }
   const auto* earlier = by_name_.Before({name, until});

@@ -1,9 +1,11 @@
 // What names used to stand for, as far as some snapshot still sees it.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <utility>
 
 #include "base/ids.h"
@@ -63,6 +65,14 @@ class CatalogHistory {
   const FormerEntry* At(const std::string& name, Version version) const;
   // The array's first former entry after that version, under any name. Null if it has none.
   const FormerEntry* At(ArrayId id, Version version) const;
+  // Its last that ended before `until`.
+  const FormerEntry* Before(ArrayId id, Version until) const;
+  // The array's last entry before `former` that is not `alike`. Requires that all entries after one
+  // that is, up to `former`, are too. Takes logarithmic time.
+  const FormerEntry* LastUnlike(const FormerEntry& former,
+                                const std::function<bool(const ArrayEntry&)>& alike) const;
+  // No snapshot from `version` on, and before the result, has the name within its subject.
+  Version NextSnapshotOver(const std::string& name, Version version) const;
   // The version of the newest snapshot that sees what the name stood for just before `until`.
   std::optional<Version> NewestViewer(const std::string& name, Version until) const;
 
@@ -78,8 +88,13 @@ class CatalogHistory {
   };
 
   void Remove(const FormerEntry& former);
+  std::optional<Version> NewestViewerIn(const std::string& subject, const std::string& name,
+                                        Version until) const;
 
   PersistentMap<std::pair<std::string, Version>, Viewers> snapshots_;  // By subject.
+  // The same by subject, a digest of what they leave out, and version. Null unless it is a moment.
+  PersistentMap<std::tuple<std::string, std::uint64_t, Version>, std::shared_ptr<const pb::Moment>>
+      by_left_out_;
   ByName by_name_;
   ById by_id_;
   ById groups_by_id_;  // Groups take their ids from the same counter as arrays.

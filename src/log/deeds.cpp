@@ -43,8 +43,12 @@ bool AsksToFree(const pb::Edit& edit) {
 
 class DeedFinder {
  public:
-  DeedFinder(const Catalog& before, const Catalog& after, bool asks_to_free, Deeds& deeds)
-      : before_(before), after_(after), asks_to_free_(asks_to_free), deeds_(deeds) {}
+  DeedFinder(const Catalog& before, const LogState& state, bool asks_to_free, Deeds& deeds)
+      : before_(before),
+        after_(*state.catalog),
+        level_(state.level),
+        asks_to_free_(asks_to_free),
+        deeds_(deeds) {}
 
   void CompareArray(const ArrayEntry& old) {
     if (old.original != ArrayId{}) return;
@@ -73,6 +77,11 @@ class DeedFinder {
         IsShorter(is.retained_cycles, was.retained_cycles)) {
       deeds_.push_back(MakeDeed(pb::Deed::LIMITED, name));
     }
+    const auto is_replaced = [&](const std::string& key) {
+      return old.contains(key) && (!now.contains(key) || now.at(key) != old.at(key));
+    };
+    if (level_ >= Level::kRelease06 && (is_replaced(kCyclesKey) || is_replaced(kMembersKey)))
+      deeds_.push_back(MakeDeed(pb::Deed::REDECLARED, name));
   }
 
  private:
@@ -96,9 +105,14 @@ class DeedFinder {
 
   const Catalog& before_;
   const Catalog& after_;
+  const Level level_;
   const bool asks_to_free_;
   Deeds& deeds_;
 };
+
+pb::Stamp LaterOf(const pb::Stamp& one, const pb::Stamp& other) {
+  return one.running_us() > other.running_us() ? one : other;
+}
 
 Deeds JoinedAlike(const Deeds& deeds) {
   Deeds joined;
@@ -110,6 +124,7 @@ Deeds JoinedAlike(const Deeds& deeds) {
     kept.set_start(std::min(kept.start(), deed.start()));
     kept.set_stop(std::max(kept.stop(), deed.stop()));
     kept.set_inside(kept.inside() || deed.inside());
+    if (deed.has_last()) *kept.mutable_last() = LaterOf(kept.last(), deed.last());
   }
   return joined;
 }
@@ -125,9 +140,10 @@ pb::Deed MakeDeed(pb::Deed::Kind kind, const std::string& name, const Range& ste
   return deed;
 }
 
-void FindDeeds(const Catalog& before, const Catalog& after, const pb::Change& change,
+void FindDeeds(const Catalog& before, const LogState& state, const pb::Change& change,
                Deeds& deeds) {
-  DeedFinder finder(before, after, std::ranges::any_of(change.edits(), AsksToFree), deeds);
+  const Catalog& after = *state.catalog;
+  DeedFinder finder(before, state, std::ranges::any_of(change.edits(), AsksToFree), deeds);
   before.groups.ForEachNotIn(after.groups, [&](const std::string& name, const auto& attributes) {
     finder.CompareGroup(name, *attributes);
   });
@@ -140,6 +156,11 @@ void AddOverwrite(const ArrayEntry& array, const Box& box, Deeds& deeds) {
   pb::Deed& deed = deeds.emplace_back(MakeDeed(pb::Deed::OVERWROTE, array.spec.name, box[order]));
   for (int dim = 0; dim < box.rank(); ++dim) {
     if (dim != order && box[dim].count() < array.spec.shape[dim]) deed.set_tile(true);
+  }
+  if (!deed.tile()) return;
+  for (const Range& range : box) {
+    deed.add_first_tile(range.start);
+    deed.add_first_tile(range.stop);
   }
 }
 
@@ -177,7 +198,8 @@ std::string ToString(const pb::Deed& deed) {
                                  "deleted",
                                  "replaced",
                                  "renamed",
-                                 "reverted"};
+                                 "reverted",
+                                 "changed the cycles or members of"};
   static_assert(kVerbs.size() == pb::Deed::Kind_ARRAYSIZE);
   return fmt::format("{} {}", kVerbs.at(deed.kind()), what);
 }

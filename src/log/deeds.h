@@ -16,7 +16,8 @@ pb::Deed MakeDeed(pb::Deed::Kind kind, const std::string& name, const Range& ste
 inline bool NeedsOwnMoment(const pb::Deed& deed) { return deed.kind() >= pb::Deed::DROPPED; }
 
 // Adds those of a change's edits, by comparing the catalogs. Takes time only for what differs.
-void FindDeeds(const Catalog& before, const Catalog& after, const pb::Change& change, Deeds& deeds);
+void FindDeeds(const Catalog& before, const LogState& state, const pb::Change& change,
+               Deeds& deeds);
 
 void AddOverwrite(const ArrayEntry& array, const Box& box, Deeds& deeds);
 

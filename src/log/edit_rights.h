@@ -8,6 +8,8 @@ namespace upwell {
 
 // What the names of snapshots that are not lasting begin with.
 inline constexpr std::string_view kTemporaryPrefix = "temporary-";
+// And those that a server takes for its addresses. From level 6 on, a purge ends them.
+inline constexpr std::string_view kServedPrefix = "temporary-served-";
 
 // `catalog` has the change's earlier edits. An edit of something that is missing passes here, since
 // it fails anyway.

@@ -12,6 +12,7 @@
 #include "log/declarations.h"
 #include "log/edit_rights.h"
 #include "log/encoding.h"
+#include "log/history_edits.h"
 #include "log/layout_rules.h"
 #include "log/level4/ending.h"
 #include "log/level4/lateness.h"
@@ -255,8 +256,8 @@ class Editor {
       return {Code::kInvalidArgument, "a commit that edits the history may make no other edit"};
     result_.frees_data = true;
     if (!edit.has_revert()) {
-      return upwell::EditHistory(state_, edit, catalog_,
-                                 result_.settings.emplace(state_.history.settings));
+      return upwell::EditHistory(state_, rights_, edit, catalog_,
+                                 result_.history.emplace(state_.history));
     }
     UPWELL_LET(reverted, Revert(draft_, rights_, edit));
     result_.next_array = reverted.next_id;

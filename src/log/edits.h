@@ -17,7 +17,7 @@ struct EditedCatalog {
   // If the edits moved a window. The change's own writes may reach into what that freed.
   std::optional<Catalog> before_expiry = {};
   std::uint64_t created = 0;  // The id of the last array or group that they made.
-  std::optional<HistorySettings> settings = {};
+  std::optional<HistoryState> history = {};
   std::optional<Reverted> reverted = {};
 };
 

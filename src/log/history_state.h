@@ -1,6 +1,7 @@
 // What the log's state holds for history, besides the moments in its catalog.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -20,8 +21,12 @@ struct HistoryState {
   HistorySettings settings;
   // An entry is changed in place unless a copy shares it.
   PersistentMap<ArrayId, std::shared_ptr<pb::WrittenRegions>> regions;
+  pb::HistoryClock clock;
+  std::map<MemberId, std::int64_t> memory_bytes;  // Of the members that history has begun to fill.
 
-  bool empty() const { return settings.empty() && regions.empty(); }
+  bool empty() const {
+    return settings.empty() && regions.empty() && !clock.has_now() && memory_bytes.empty();
+  }
 };
 
 pb::HistoryState Encode(const HistoryState& history);

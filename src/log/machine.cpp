@@ -9,6 +9,8 @@
 #include "grid/cuts.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "log/history_clock.h"
+#include "log/history_settings.h"
 #include "log/layout_rules.h"
 #include "log/level.h"
 #include "log/membership.h"
@@ -104,8 +106,7 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
   RaiseLevel(state_, Level{parsed.format()});
   state_.last_batch = number;
   state_.last_checksum = Checksum(batch);
-  if (state_.level >= Level::kRelease05)
-    state_.history.now_us = std::clamp<std::int64_t>(parsed.time_us(), 0, Duration::max() / 1us);
+  AdvanceClock(state_, parsed);
   pb::Record record;
   for (const std::string& bytes : parsed.records()) {
     if (!ParseRecord(bytes, record)) {
@@ -258,7 +259,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     state_.catalog = std::make_shared<const Catalog>(std::move(edited->catalog));
     state_.users = std::move(edited->users);
     state_.next_array = edited->next_array;
-    if (edited->settings) state_.history.settings = *std::move(edited->settings);
+    if (edited->history) state_.history = *std::move(edited->history);
     if (edited->created != 0) created_[state_.version] = edited->created;
     if (edited->frees_data) state_.last_freed = state_.version;
   }
@@ -283,12 +284,14 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
 
 void LogMachine::NoteHistory(const Catalog& before, const pb::Change& change,
                              const CommittedWrite& write, const Reverted* reverted) {
-  tracker_.Judge(state_.history, before, write, reverted != nullptr);
-  if (EditsCatalog(change)) FindDeeds(before, *state_.catalog, change, deeds_);
+  tracker_.Judge(state_, before, write, reverted != nullptr);
+  if (EditsCatalog(change)) FindDeeds(before, state_, change, deeds_);
   if (reverted != nullptr) {
     std::erase_if(deeds_,
                   [&](const pb::Deed& one) { return IsWithin(one.name(), reverted->name); });
-    deeds_.push_back(MakeDeed(pb::Deed::REVERTED, reverted->name));
+    deeds_.emplace_back(MakeDeed(pb::Deed::REVERTED, reverted->name))
+        .mutable_taken()
+        ->Assign(reverted->taken.begin(), reverted->taken.end());
   } else {
     for (std::size_t i = 0; i < write.parts.size(); ++i) {
       const CommittedWrite::Part& part = write.parts[i];

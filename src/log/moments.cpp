@@ -4,170 +4,36 @@
 #include <map>
 #include <set>
 
-#include "base/bytes.h"
-#include "base/limits.h"
 #include "base/status.h"
-#include "grid/spec.h"
-#include "log/catalog_draft.h"
-#include "log/catalog_rules.h"
-#include "log/references.h"
+#include "log/history_clock.h"
+#include "log/history_limits.h"
+#include "log/moment_book.h"
 
 namespace upwell {
 namespace {
 
-constexpr std::int64_t kUsualKeepUs = 24h / 1us;
-constexpr std::int64_t kLongestKeepUs = 100 * 365 * kUsualKeepUs;
 // Changes that follow each other so closely form a burst. Its first few get moments of their own.
 constexpr std::int64_t kBurstGapUs = 1s / 1us;
 constexpr std::int64_t kLongestBurstUs = 1min / 1us;
 constexpr std::uint32_t kOwnMomentsPerBurst = 8;
 // Of one subject, besides those that are always kept. Each may hold a copy of all its chunks.
 constexpr std::int64_t kMaxThinnableMoments = 200;
-constexpr std::size_t kMaxHistorySettings = 10'000;
+// So many of a subject's newest moments are searched for a name's last change.
+constexpr int kMomentsSearchedForName = 2 * kMaxThinnableMoments;
 
-std::string SubjectOf(const std::string& name) { return name.substr(0, name.find('/')); }
-
-std::string MomentsPrefixOf(const std::string& subject) {
-  return fmt::format("{}{:016x}/", kMomentPrefix, Checksum(subject));
-}
-
-bool IsMomentOf(const SnapshotEntry& snapshot, const std::string& subject) {
-  return snapshot.moment && snapshot.subject == subject;
-}
-
-// Oldest first.
-std::vector<MomentPtr> MomentsOfSubject(const Catalog& catalog, const std::string& subject) {
-  const std::string prefix = MomentsPrefixOf(subject);
-  std::vector<MomentPtr> moments;
-  for (auto entry = catalog.snapshots.lower_bound(prefix);
-       entry != catalog.snapshots.end() && entry->first.starts_with(prefix); ++entry) {
-    if (IsMomentOf(*entry->second, subject)) moments.push_back(entry->second);
+bool TilesMeet(const pb::Deed& one, const pb::Deed& other) {
+  const auto &a = one.first_tile(), &b = other.first_tile();
+  if (one.name() != other.name() || a.empty() || a.size() != b.size()) return false;
+  for (int i = 0; i + 1 < a.size(); i += 2) {
+    if (a[i] >= b[i + 1] || b[i] >= a[i + 1]) return false;
   }
-  return moments;
-}
-
-MomentPtr MomentBefore(const Catalog& catalog, const std::string& subject, Version version) {
-  const auto* last =
-      catalog.snapshots.Before(NameOfMoment({.version = version, .subject = subject}));
-  return last != nullptr && IsMomentOf(*last->second, subject) ? last->second : nullptr;
-}
-
-// Those of the name and of all below it.
-std::vector<pb::HistorySetting> SettingsWithin(const HistorySettings& settings,
-                                               const std::string& name) {
-  std::vector<pb::HistorySetting> found;
-  for (auto entry = settings.lower_bound(name);
-       entry != settings.end() && entry->first.starts_with(name); ++entry) {
-    if (IsWithin(entry->first, name)) found.push_back(entry->second);
-  }
-  return found;
-}
-
-pb::HistorySetting& EditSetting(HistorySettings& settings, const std::string& name) {
-  if (!settings.contains(name)) settings.Set(name, {});
-  pb::HistorySetting& setting = settings.Edit(name);
-  setting.set_name(name);
-  return setting;
-}
-
-bool KeepsNone(const pb::HistorySetting& setting) {
-  return setting.has_keep_us() && setting.keep_us() == 0;
-}
-
-// The nearest setting counts, except that nothing below one that keeps none has a history.
-std::int64_t KeepUsOf(const HistorySettings& settings, std::string name) {
-  if (IsStaged(name)) return 0;
-  std::optional<std::int64_t> nearest;
-  for (; !name.empty(); name = ParentOf(name)) {
-    const pb::HistorySetting* setting = settings.Get(name);
-    if (setting != nullptr && setting->has_keep_us() && (!nearest || KeepsNone(*setting)))
-      nearest = setting->keep_us();
-  }
-  return nearest.value_or(kUsualKeepUs);
-}
-
-void SetDeeds(pb::Moment& moment, const HistorySettings& settings, const Deeds& deeds) {
-  moment.mutable_deeds()->Assign(deeds.begin(), deeds.end());
-  std::int64_t keep_us = 0;
-  for (const pb::Deed& deed : deeds) {
-    keep_us = std::max(keep_us, KeepUsOf(settings, deed.name()));
-    for (const pb::HistorySetting& inner : SettingsWithin(settings, deed.name()))
-      keep_us = std::max(keep_us, inner.keep_us());
-  }
-  moment.set_keep_us(keep_us);
-}
-
-Deeds DeedsOf(const pb::Moment& moment) { return {moment.deeds().begin(), moment.deeds().end()}; }
-
-void PutMoment(Catalog& catalog, SnapshotEntry snapshot, pb::Moment moment) {
-  snapshot.moment = std::make_shared<const pb::Moment>(std::move(moment));
-  const std::string name = NameOfMoment(snapshot);
-  catalog.PutSnapshot(name, std::make_shared<const SnapshotEntry>(std::move(snapshot)));
-}
-
-void EndMoment(Catalog& catalog, const MomentPtr& moment) {
-  catalog.PutSnapshot(NameOfMoment(*moment), nullptr);
-}
-
-// Lets the moment stand for later changes too.
-void ShareMoment(Catalog& catalog, const HistorySettings& settings, const SnapshotEntry& shared,
-                 const Deeds& deeds, std::int64_t last_us) {
-  pb::Moment moment = *shared.moment;
-  Deeds all = DeedsOf(moment);
-  all.insert(all.end(), deeds.begin(), deeds.end());
-  SetDeeds(moment, settings, Condensed(std::move(all)));
-  moment.set_last_us(std::max(moment.last_us(), last_us));
-  PutMoment(catalog, shared, std::move(moment));
-}
-
-void ForgetOldestMoment(Catalog& catalog, HistorySettings& settings) {
-  const MomentPtr oldest = catalog.moments().begin()->second;
-  pb::HistorySetting& all = EditSetting(settings, "");
-  all.set_whole_from_us(std::max(all.whole_from_us(), oldest->moment->last_us() + 1));
-  EndMoment(catalog, oldest);
+  return true;
 }
 
 bool IsSaidBy(const pb::Deed& deed, const pb::Deed& old) {
   return old.kind() == deed.kind() && old.user() == deed.user() && old.start() <= deed.start() &&
          deed.stop() <= old.stop() &&
          (old.inside() ? IsWithin(deed.name(), old.name()) : deed.name() == old.name());
-}
-
-// Whether `earlier` has some version of all that the deed met in `later`, or else in the present.
-// What was first written between the two would otherwise be in no moment.
-bool CanStandFor(const Catalog& catalog, const SnapshotEntry& earlier, const SnapshotEntry* later,
-                 const pb::Deed& deed) {
-  const auto was_there = [&](const NamedEntry& entry) {
-    if (!earlier.Sees(entry.name)) return false;
-    if (entry.group) {
-      const FormerEntry* former = catalog.history().At(entry.name, earlier.version);
-      return former == nullptr || former->id() == GroupIdIn(*entry.group);
-    }
-    if (entry.array->original != ArrayId{}) return true;
-    const auto written = [&deed](const ArrayEntry& array) {
-      RangeSet steps;
-      steps.Add(deed.start(), std::min(deed.stop(), array.spec.shape[array.layout->order_dim]));
-      for (const auto& [start, stop] : array.steps.unwritten.runs()) steps.Remove(start, stop);
-      return steps;
-    };
-    const auto then = catalog.Find(entry.array->id(), earlier);
-    if (!then || then->reverted_at != entry.array->reverted_at) return false;
-    // A step that was not published then may have been half written.
-    RangeSet issued = written(*entry.array);
-    issued.Intersect(entry.array->published);
-    return written(*then).runs() == written(*entry.array).runs() &&
-           std::ranges::all_of(issued.runs(), [&then](const auto& run) {
-             return then->published.Covers(run.first, run.second);
-           });
-  };
-  return catalog.ForEachBelow(deed.name(), later, deed.inside() ? std::nullopt : std::optional(0),
-                              was_there);
-}
-
-bool CanStandFor(const Catalog& catalog, const SnapshotEntry& earlier, const SnapshotEntry& later) {
-  return std::ranges::all_of(later.moment->deeds(), [&](const pb::Deed& deed) {
-    return CanStandFor(catalog, earlier, &later, deed);
-  });
 }
 
 // Gives one change its moment in one subject.
@@ -184,11 +50,11 @@ class MomentTaker {
   void Run(std::uint64_t key) {
     const MomentPtr last = MomentBefore(catalog_, subject_, kLatest);
     const bool in_burst = last && GoesOnFrom(*last->moment);
-    if (!in_burst || !MayShare(*last)) {
+    if (!in_burst || ends_quiet_ || !MayShare(*last)) {
       Take(key, in_burst ? std::min(last->moment->place_in_burst() + 1, kOwnMomentsPerBurst) : 0);
-      Thin();
+      if (state_.level < Level::kRelease06 || std::ranges::none_of(deeds_, NeedsOwnMoment)) Thin();
     } else if (!SaysAll(*last->moment) || now_us_ > last->moment->last_us()) {
-      ShareMoment(catalog_, settings_, *last, deeds_, now_us_);
+      book_.Share(*last, deeds_, now_us_);
     }
   }
 
@@ -208,6 +74,26 @@ class MomentTaker {
            EachDeedHasOneIn(last, [](const pb::Deed&, const pb::Deed&) { return true; });
   }
 
+  // A neighbour's burst must not swallow the only change to a name.
+  bool EndsQuiet() const {
+    if (state_.level < Level::kRelease06 || std::ranges::any_of(deeds_, NeedsOwnMoment))
+      return false;
+    std::set<std::string_view> quiet;
+    for (const pb::Deed& deed : deeds_) quiet.insert(deed.name());
+    Version version = kLatest;
+    for (int i = 0; i < kMomentsSearchedForName && !quiet.empty(); ++i) {
+      const MomentPtr moment = MomentBefore(catalog_, subject_, version);
+      if (!moment || now_us_ - moment->moment->last_us() >= kLongestBurstUs) break;
+      for (const pb::Deed& old : moment->moment->deeds()) {
+        quiet.erase(old.name());
+        if (old.inside())
+          std::erase_if(quiet, [&old](std::string_view one) { return IsWithin(one, old.name()); });
+      }
+      version = moment->version;
+    }
+    return !quiet.empty();
+  }
+
   bool SaysAll(const pb::Moment& moment) const { return EachDeedHasOneIn(moment, IsSaidBy); }
 
   bool MayShare(const SnapshotEntry& last) const {
@@ -215,7 +101,11 @@ class MomentTaker {
       return CanStandFor(before_, last, nullptr, deed);
     };
     // Ranks write the same steps again tile by tile, and no state between them is of use.
-    const bool is_tile = std::ranges::all_of(deeds_, &pb::Deed::tile) && SaysAll(*last.moment) &&
+    const auto is_new_tile = [&last](const pb::Deed& deed) {
+      return deed.tile() && std::ranges::none_of(last.moment->deeds(),
+                                                 std::bind_front(TilesMeet, std::cref(deed)));
+    };
+    const bool is_tile = std::ranges::all_of(deeds_, is_new_tile) && SaysAll(*last.moment) &&
                          std::ranges::all_of(last.moment->deeds(), &pb::Deed::tile);
     return now_us_ - last.time_us < kLongestBurstUs &&
            (is_tile || last.moment->place_in_burst() + 1 >= kOwnMomentsPerBurst) &&
@@ -224,44 +114,34 @@ class MomentTaker {
 
   void Take(std::uint64_t key, std::uint32_t place_in_burst) {
     pb::Moment moment;
-    SetDeeds(moment, settings_, Condensed(deeds_));
+    if (state_.level >= Level::kRelease06) *moment.mutable_taken() = state_.history.clock.now();
+    moment.set_ends_quiet(ends_quiet_);
     moment.set_last_us(now_us_);
     moment.set_place_in_burst(place_in_burst);
     for (const pb::HistorySetting& setting : SettingsWithin(settings_, subject_)) {
       if (KeepsNone(setting)) moment.add_left_out(setting.name());
     }
-    PutMoment(catalog_,
-              {.version = Version{Raw(state_.version) - 1},
+    book_.Put({.version = Version{Raw(state_.version) - 1},
                .lasting = true,
                .subject = subject_,
                .release_key = key,
                .time_us = now_us_},
-              std::move(moment));
+              std::move(moment), Condensed(deeds_));
   }
 
-  // Joins the moment to the one before it that leaves the smallest gap for its age.
+  // Those that end a quiet are counted apart, so that a busy name does not crowd them out.
   void Thin() {
     const std::vector<MomentPtr> moments = MomentsOfSubject(catalog_, subject_);
     std::vector<std::size_t> places;
     for (std::size_t i = 1; i < moments.size(); ++i) {
       const pb::Moment& moment = *moments[i]->moment;
-      if (!moment.is_needed() && std::ranges::none_of(moment.deeds(), NeedsOwnMoment))
+      if (!moment.is_needed() && moment.ends_quiet() == ends_quiet_ &&
+          std::ranges::none_of(moment.deeds(), NeedsOwnMoment))
         places.push_back(i);
     }
     if (std::ssize(places) <= kMaxThinnableMoments) return;
     places.resize(places.size() - kOwnMomentsPerBurst);
-    const std::size_t thinned = *std::ranges::max_element(places, {}, [&](std::size_t i) {
-      const std::int64_t gap_us = moments[i]->moment->last_us() - moments[i - 1]->time_us;
-      return (now_us_ - moments[i]->time_us) / std::max<std::int64_t>(gap_us, 1);
-    });
-    pb::Moment gone = *moments[thinned]->moment;
-    if (!CanStandFor(before_, *moments[thinned - 1], *moments[thinned])) {
-      gone.set_is_needed(true);
-      return PutMoment(catalog_, *moments[thinned], std::move(gone));
-    }
-    ShareMoment(catalog_, settings_, *moments[thinned - 1], DeedsOf(gone), gone.last_us());
-    EndMoment(catalog_, moments[thinned]);
-    state_.last_freed = state_.version;
+    if (book_.JoinOne(before_, moments, places)) state_.last_freed = state_.version;
   }
 
   LogState& state_;
@@ -271,189 +151,64 @@ class MomentTaker {
   const Deeds deeds_;
   const HistorySettings& settings_ = state_.history.settings;
   const std::int64_t now_us_ = state_.history.now_us;
+  const MomentBook book_{state_, catalog_, state_.history.settings};
+  const bool ends_quiet_ = EndsQuiet();
 };
 
-// A setting follows a rename to a free name. A name that is used again must not lack a history
-// unawares.
-void FollowDeed(HistorySettings& settings, const Catalog& before, const pb::Deed& deed) {
-  if (deed.kind() != pb::Deed::RENAMED && deed.kind() != pb::Deed::DELETED) return;
-  for (const pb::HistorySetting& old : SettingsWithin(settings, deed.name())) {
-    if (old.has_keep_us() && deed.kind() == pb::Deed::RENAMED && !before.Has(deed.new_name())) {
-      EditSetting(settings, deed.new_name() + old.name().substr(deed.name().size()))
-          .set_keep_us(old.keep_us());
-    }
-    if (KeepsNone(old)) EditSetting(settings, old.name()).clear_keep_us();
-  }
-}
-
-// What has the name now, or had it last, may have had other names in earlier moments.
-std::vector<CatalogHistory::Entry> FormerNamesOf(const Catalog& catalog, const std::string& name) {
-  const auto has_moved_in = [&](const FormerEntry* former) {
-    return former != nullptr && !IsWithin(former->name, name) &&
-           IsWithin(catalog.LatestName(former->id(), former->name), name);
-  };
-  std::vector<CatalogHistory::Entry> found;
-  for (const auto& [key, former] : catalog.history().by_name()) {
-    const Version until{Raw(former->until) - 1};
-    if (has_moved_in(former.get()) &&
-        !has_moved_in(catalog.history().At(ParentOf(former->name), until))) {
-      found.push_back(former);
-    }
-  }
-  return found;
-}
-
-void LeaveOut(Catalog& catalog, const HistorySettings& settings, const MomentPtr& old,
-              const std::string& name) {
-  pb::Moment moment = *old->moment;
-  Deeds deeds = DeedsOf(moment);
-  std::erase_if(deeds, [&name](const pb::Deed& deed) { return IsWithin(deed.name(), name); });
-  if (deeds.empty()) return EndMoment(catalog, old);
-  SetDeeds(moment, settings, deeds);
-  moment.add_left_out(name);
-  std::sort(moment.mutable_left_out()->begin(), moment.mutable_left_out()->end());
-  PutMoment(catalog, *old, std::move(moment));
-}
-
-void Purge(Catalog& catalog, HistorySettings& settings, const std::string& name) {
-  // By name, the moments in which it stands for what is purged. None means all.
-  std::map<std::string, std::optional<std::set<Version>>> purged{{name, std::nullopt}};
-  for (const auto& former : FormerNamesOf(catalog, name)) {
-    auto& versions = purged.try_emplace(former->name, std::in_place).first->second;
-    for (const MomentPtr& moment : MomentsOfSubject(catalog, SubjectOf(former->name))) {
-      if (versions && catalog.history().At(former->name, moment->version) == former.get())
-        versions->insert(moment->version);
-    }
-  }
-  for (const auto& [called, versions] : purged) {
-    for (const MomentPtr& moment : MomentsOfSubject(catalog, SubjectOf(called))) {
-      if (!moment->Sees(called) || (versions && !versions->contains(moment->version))) continue;
-      pb::HistorySetting& setting = EditSetting(settings, called);
-      setting.set_whole_from_us(std::max(setting.whole_from_us(), moment->moment->last_us() + 1));
-      LeaveOut(catalog, settings, moment, called);
-    }
-    catalog.ForgetUnseen(called);
-  }
-}
-
-Status SetKeep(Catalog& catalog, HistorySettings& settings, const std::string& name,
-               std::int64_t keep_us, std::int64_t now_us) {
-  if (!catalog.Has(name)) return NoSuch("array or group", name);
-  if (keep_us < 0 || keep_us > kLongestKeepUs)
-    return {Code::kInvalidArgument, "history can be kept for no time, or for up to 100 years"};
-  if (keep_us > 0 && KeepUsOf(settings, ParentOf(name)) == 0) {
-    return Error(Code::kInvalidArgument, "a group above '{}' keeps no history; change that first",
-                 name);
-  }
-  if (settings.size() >= kMaxHistorySettings && !settings.contains(name)) {
-    return Error(Code::kLimitExceeded,
-                 "{} names have said how long their history is; say it for a group above them",
-                 kMaxHistorySettings);
-  }
-  const std::int64_t whole_from_us = now_us - KeepUsOf(settings, name);
-  pb::HistorySetting& setting = EditSetting(settings, name);
-  setting.set_keep_us(keep_us);
-  setting.set_whole_from_us(std::max(setting.whole_from_us(), whole_from_us));
-  if (keep_us == 0) Purge(catalog, settings, name);
-  for (const MomentPtr& old : MomentsOf(catalog, name)) {
-    pb::Moment moment = *old->moment;
-    SetDeeds(moment, settings, DeedsOf(moment));
-    PutMoment(catalog, *old, std::move(moment));
-  }
-  return {};
-}
-
 }  // namespace
-
-std::string NameOfMoment(const SnapshotEntry& moment) {
-  return fmt::format("{}{:016x}", MomentsPrefixOf(moment.subject), Raw(moment.version));
-}
 
 Status MomentHasEnded() {
   return {Code::kNotFound, "that moment is no longer kept; see `upwell history`"};
 }
 
 void KeepMoments(LogState& state, const Catalog& before, const Deeds& deeds, std::uint64_t key) {
-  HistorySettings& settings = state.history.settings;
   std::map<std::string, Deeds> by_subject;
   for (const pb::Deed& deed : deeds) {
-    if (KeepUsOf(settings, deed.name()) > 0) by_subject[SubjectOf(deed.name())].push_back(deed);
+    if (KeepUsOf(state.history.settings, deed.name()) == 0) continue;
+    pb::Deed& kept = by_subject[SubjectOf(deed.name())].emplace_back(deed);
+    if (state.level >= Level::kRelease06) {
+      *kept.mutable_last() = state.history.clock.now();
+    } else {
+      kept.clear_first_tile();
+    }
   }
   Catalog catalog = *state.catalog;
   for (auto& [subject, own] : by_subject)
     MomentTaker(state, before, catalog, subject, std::move(own)).Run(key);
-  for (const pb::Deed& deed : deeds) FollowDeed(settings, before, deed);
+  for (const pb::Deed& deed : deeds) FollowDeed(state, before, deed);
   if (catalog.digest() == state.catalog->digest()) return;
   catalog.PreserveSince(before, state.version);
-  // The other half is for the snapshots that users take.
-  while ((std::ssize(catalog.moments()) > kMaxMoments ||
-          catalog.history().charge_bytes() + catalog.moment_bytes() > kMaxHistoryBytes / 2) &&
-         catalog.moments().size() > 1) {
-    ForgetOldestMoment(catalog, settings);
+  if (KeepHistoryWithinLimits({state, catalog, state.history.settings}, state.history.memory_bytes))
     state.last_freed = state.version;
-  }
   state.catalog = std::make_shared<const Catalog>(std::move(catalog));
 }
 
-Status EditHistory(const LogState& state, const pb::HistoryEdit& edit, Catalog& catalog,
-                   HistorySettings& settings) {
-  switch (edit.kind_case()) {
-    case pb::HistoryEdit::kKeepUs:
-      return SetKeep(catalog, settings, edit.name(), edit.keep_us(), state.history.now_us);
-    case pb::HistoryEdit::kPurge:
-      if (edit.name().empty()) {
-        for (const auto& [key, moment] : state.catalog->moments()) {
-          pb::HistorySetting& setting = EditSetting(settings, moment->subject);
-          setting.set_whole_from_us(state.history.now_us);
-          EndMoment(catalog, moment);
-        }
-        return {};
-      }
-      UPWELL_TRY(CheckName(edit.name()));
-      Purge(catalog, settings, edit.name());
-      return {};
-    case pb::HistoryEdit::kExpire:
-      for (const auto& [key, moment] : state.catalog->moments()) {
-        if (HasExpired(*moment, state.history.now_us)) EndMoment(catalog, moment);
-      }
-      return {};
-    case pb::HistoryEdit::kForgetThrough:
-      while (!catalog.moments().empty() &&
-             catalog.moments().begin()->first.first <= Version{edit.forget_through()}) {
-        ForgetOldestMoment(catalog, settings);
-      }
-      return {};
-    case pb::HistoryEdit::kThinAfter:
-      for (const auto& [key, moment] : state.catalog->moments()) {
-        if (key.first <= Version{edit.thin_after()} || !RepeatsMomentBefore(catalog, *moment))
-          continue;
-        ShareMoment(catalog, settings, *MomentBefore(catalog, moment->subject, moment->version), {},
-                    moment->moment->last_us());
-        EndMoment(catalog, moment);
-      }
-      return {};
-    case pb::HistoryEdit::kRevert:
-    case pb::HistoryEdit::KIND_NOT_SET:
-      break;
-  }
-  return {Code::kInvalidArgument, "this release does not know that edit of the history"};
+pb::Stamp StampOf(const SnapshotEntry& moment) {
+  pb::Stamp stamp = moment.moment->taken();
+  stamp.set_date_us(moment.time_us);
+  return stamp;
 }
 
-void ForgetNeedlessSettings(LogState& state) {
-  HistorySettings& settings = state.history.settings;
-  for (const HistorySettings all = settings; const auto& [name, setting] : all) {
-    const bool is_in_use =
-        setting.has_keep_us() &&
-        (state.catalog->Has(name) || state.catalog->history().At(name, Version{}) != nullptr);
-    if (!name.empty() && !is_in_use &&
-        setting.whole_from_us() < state.history.now_us - KeepUsOf(all, ParentOf(name))) {
-      settings.Erase(name);
-    }
-  }
+pb::Stamp StampOf(const SnapshotEntry& moment, const pb::Deed& deed) {
+  pb::Stamp stamp = deed.last();
+  if (!deed.has_last()) stamp.set_date_us(moment.moment->last_us());
+  return stamp;
 }
 
-bool HasExpired(const SnapshotEntry& moment, std::int64_t now_us) {
-  return now_us - moment.moment->last_us() >= moment.moment->keep_us();
+pb::Stamp LastStampOf(const SnapshotEntry& moment) {
+  const auto& deeds = moment.moment->deeds();
+  const auto last = std::ranges::max_element(
+      deeds, {}, [](const pb::Deed& deed) { return deed.last().running_us(); });
+  return last == deeds.end() ? StampOf(moment) : StampOf(moment, *last);
+}
+
+bool HasExpired(const LogState& state, const SnapshotEntry& moment, std::int64_t date_us,
+                std::int64_t idle_us) {
+  const std::int64_t keep_us = moment.moment->keep_us();
+  if (state.level < Level::kRelease06) return date_us - moment.moment->last_us() >= keep_us;
+  const pb::Stamp last = LastStampOf(moment);
+  return AgeUsOf(state.history, last) + idle_us >= keep_us &&
+         date_us >= std::min(last.date_us(), RedatedUs(state.history, last)) + keep_us;
 }
 
 bool RepeatsMomentBefore(const Catalog& catalog, const SnapshotEntry& moment) {
@@ -488,16 +243,6 @@ std::vector<MomentPtr> MomentsOf(const Catalog& catalog, const std::string& name
     return !moment->Sees(name) || std::ranges::none_of(moment->moment->deeds(), concerns);
   });
   return moments;
-}
-
-std::int64_t WholeFromUs(const HistorySettings& settings, const std::string& name,
-                         std::int64_t now_us) {
-  std::int64_t from_us = now_us - KeepUsOf(settings, name);
-  for (std::string above = name;; above = ParentOf(above)) {
-    if (const pb::HistorySetting* setting = settings.Get(above))
-      from_us = std::max(from_us, setting->whole_from_us());
-    if (above.empty()) return from_us;
-  }
 }
 
 }  // namespace upwell

@@ -25,13 +25,16 @@ Status MomentHasEnded();
 // Call once a change has been installed. `before` is the catalog that it met, and `key` is random.
 void KeepMoments(LogState& state, const Catalog& before, const Deeds& deeds, std::uint64_t key);
 
-// Requires an edit that is no revert. `catalog` and `settings` begin as copies of the state's.
-Status EditHistory(const LogState& state, const pb::HistoryEdit& edit, Catalog& catalog,
-                   HistorySettings& settings);
-// For checkpoints.
-void ForgetNeedlessSettings(LogState& state);
+// When it was taken, when that deed of it was last done, and when any was. What was done at level 5
+// has only its date, and ages from the start of level 6.
+pb::Stamp StampOf(const SnapshotEntry& moment);
+pb::Stamp StampOf(const SnapshotEntry& moment, const pb::Deed& deed);
+pb::Stamp LastStampOf(const SnapshotEntry& moment);
 
-bool HasExpired(const SnapshotEntry& moment, std::int64_t now_us);
+// Whether its time has passed by that date, and from level 6 on also while the cluster ran.
+// `idle_us` is the time since the log's clock last advanced.
+bool HasExpired(const LogState& state, const SnapshotEntry& moment, std::int64_t date_us,
+                std::int64_t idle_us = 0);
 // Whether it only stands for more of the overwrites that the moment before it stands for.
 bool RepeatsMomentBefore(const Catalog& catalog, const SnapshotEntry& moment);
 
@@ -41,8 +44,5 @@ std::string WithoutHistorySince(const LogState& state, const SnapshotEntry& mome
 
 // Those that keep the name and have a deed that concerns it, oldest first. "" gives all.
 std::vector<MomentPtr> MomentsOf(const Catalog& catalog, const std::string& name);
-// None of the name's moments since this time has been forgotten.
-std::int64_t WholeFromUs(const HistorySettings& settings, const std::string& name,
-                         std::int64_t now_us);
 
 }  // namespace upwell

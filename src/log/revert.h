@@ -36,6 +36,7 @@ struct Reverted {
   std::vector<CommittedWrite::Part> clears;
   std::vector<ArrayId> arrays;               // Whose readers must look again.
   std::vector<pb::Edit::AddLayout> layouts;  // For the caller to add again.
+  std::vector<pb::Deed::Taken> taken = {};   // From level 6 on: what it took from outside the name.
 };
 
 // Edits the catalog. Fails with kShapeChanged if the plan is no longer the one that the edit names.

@@ -116,14 +116,16 @@ Status LogState::CheckOpen() const {
 }
 
 Status LogState::CheckOpenFor(const pb::Change& change) const {
-  const auto serves_reads = [this](const pb::Edit& edit) {
+  const auto is_harmless = [this](const pb::Edit& edit) {
+    // The last flush may need the room.
+    if (edit.history().has_forget_through()) return level >= Level::kRelease06;
     if (edit.has_take_snapshot()) return !edit.take_snapshot().lasting();
     if (!edit.has_release_snapshot()) return edit.has_note_served();
     const auto* snapshot = catalog->snapshots.Get(edit.release_snapshot().name());
     return snapshot == nullptr || !(*snapshot)->lasting;
   };
   if (!closed || OnlyRevokes(change) ||
-      (!WritesCells(change) && std::ranges::all_of(change.edits(), serves_reads)))
+      (!WritesCells(change) && std::ranges::all_of(change.edits(), is_harmless)))
     return {};
   return CheckOpen();
 }

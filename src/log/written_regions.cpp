@@ -1,6 +1,7 @@
 #include "log/written_regions.h"
 
 #include <algorithm>
+#include <map>
 
 namespace upwell {
 namespace {
@@ -11,7 +12,9 @@ using RegionList = google::protobuf::RepeatedPtrField<WrittenRegion>;
 
 // Of one array. A write to steps whose filling is forgotten counts as an overwrite.
 constexpr int kMaxFillings = 16;
-constexpr int kMaxBoxesPerFilling = 32;
+// Past it, the filling is forgotten. Tiles that come in any order need about a quarter as many.
+constexpr int kMaxBoxesPerFilling = 8192;
+constexpr int kBoxesListedAtLevel5 = 32;
 // Past these, regions are joined, and a revert clears or copies more than it must.
 constexpr int kMaxAddedRegions = 4;
 constexpr int kMaxChangedRegions = 32;
@@ -83,9 +86,11 @@ std::optional<int> FillingFor(const HistoryState& history, const ArrayEntry& arr
     };
     if (std::ranges::all_of(box, meets)) return std::nullopt;
   }
-  // Thousands of ranks are too many to list. They all write the same steps.
-  const bool lists_all = filling->boxes_size() < kMaxBoxesPerFilling * width;
-  if (!lists_all && steps != Range{filling->start(), filling->stop()}) return std::nullopt;
+  // Level 5, which has no clock, takes any later box of the same steps for a first write.
+  const bool lists_all =
+      filling->joins_boxes() || filling->boxes_size() < kBoxesListedAtLevel5 * width;
+  if (!lists_all && (history.clock.has_now() || steps != Range{filling->start(), filling->stop()}))
+    return std::nullopt;
   return filling - fillings.begin();
 }
 
@@ -107,18 +112,45 @@ void EndFillings(HistoryState& history, ArrayId id, const Range& steps) {
     EraseWhere(*EditRegions(history, id).mutable_fillings(), meets);
 }
 
+// Whether the two make up a box together.
+bool AreHalves(const std::int64_t* bounds, const Box& box) {
+  bool touch = false;
+  for (int dim = box.rank() - 1; dim >= 0; --dim) {
+    const std::int64_t* own = bounds + std::ptrdiff_t{2} * dim;
+    if (own[0] == box[dim].start && own[1] == box[dim].stop) continue;
+    if (touch || (own[1] != box[dim].start && own[0] != box[dim].stop)) return false;
+    touch = true;
+  }
+  return touch;
+}
+
+void AddJoined(google::protobuf::RepeatedField<std::int64_t>& bounds, Box box) {
+  const int width = 2 * box.rank();
+  for (int first = bounds.size() - width; first >= 0; first -= width) {
+    if (!AreHalves(&bounds[first], box)) continue;
+    box = HullOfBoth(box, BoxOfBounds(&bounds[first], box.rank()));
+    bounds.erase(bounds.begin() + first, bounds.begin() + first + width);
+    first = bounds.size();
+  }
+  AppendBounds(box, bounds);
+}
+
 void GoOnFilling(HistoryState& history, const CommittedWrite::Part& part, int place) {
   auto& fillings = *EditRegions(history, part.array->id()).mutable_fillings();
   Filling& filling = fillings[place];
   filling.set_cells(filling.cells() + part.box.cell_count());
-  if (filling.cells() >= filling.all_cells()) {
+  const int boxes = filling.boxes_size() / (2 * part.box.rank());
+  if (filling.cells() >= filling.all_cells() || boxes >= kMaxBoxesPerFilling) {
     fillings.DeleteSubrange(place, 1);
-  } else if (filling.boxes_size() < kMaxBoxesPerFilling * 2 * part.box.rank()) {
+  } else if (filling.joins_boxes()) {
+    AddJoined(*filling.mutable_boxes(), part.box);
+  } else if (boxes < kBoxesListedAtLevel5) {
     AppendBounds(part.box, *filling.mutable_boxes());
   }
 }
 
-void FillBlankSteps(HistoryState& history, const CommittedWrite::Part& part, Version version) {
+void FillBlankSteps(LogState& state, const CommittedWrite::Part& part, Version version) {
+  HistoryState& history = state.history;
   const ArrayId id = part.array->id();
   const Range& steps = part.box[part.array->layout->order_dim];
   if (const auto* regions = history.regions.Get(id)) {
@@ -132,6 +164,11 @@ void FillBlankSteps(HistoryState& history, const CommittedWrite::Part& part, Ver
   EndFillings(history, id, steps);
   const std::int64_t all_cells = WholeSteps(*part.array, steps.start, steps.stop).cell_count();
   if (part.box.cell_count() == all_cells) return;
+  const bool joins_boxes = state.level >= Level::kRelease06;
+  // Any later write to steps that this change has published is an overwrite.
+  const auto* array = state.catalog->arrays.Get(id);
+  if (joins_boxes && array != nullptr && (*array)->published.Covers(steps.start, steps.stop))
+    return;
   auto& fillings = *EditRegions(history, id).mutable_fillings();
   if (fillings.size() >= kMaxFillings) fillings.DeleteSubrange(0, 1);
   Filling& filling = *fillings.Add();
@@ -139,6 +176,7 @@ void FillBlankSteps(HistoryState& history, const CommittedWrite::Part& part, Ver
   filling.set_stop(steps.stop);
   filling.set_began(Raw(version));
   filling.set_all_cells(all_cells);
+  filling.set_joins_boxes(joins_boxes);
   GoOnFilling(history, part, fillings.size() - 1);
 }
 
@@ -189,8 +227,9 @@ bool WouldOverwrite(const HistoryState& history, const ArrayEntry& array, const 
   return !AreBlank(array, box[array.layout->order_dim]) && !FillingFor(history, array, box);
 }
 
-void WriteTracker::Judge(HistoryState& history, const Catalog& before, const CommittedWrite& write,
+void WriteTracker::Judge(LogState& state, const Catalog& before, const CommittedWrite& write,
                          bool is_revert) {
+  HistoryState& history = state.history;
   filled_since_.clear();
   for (const CommittedWrite::Part& part : write.parts) {
     Version& since = filled_since_.emplace_back();
@@ -200,7 +239,7 @@ void WriteTracker::Judge(HistoryState& history, const Catalog& before, const Com
       since = kLatest;  // A revert has second layouts follow by themselves.
     } else if (!is_revert && (old == nullptr || AreBlank(**old, steps))) {
       since = write.version;
-      if (!part.clears()) FillBlankSteps(history, part, write.version);
+      if (!part.clears()) FillBlankSteps(state, part, write.version);
     } else if (const auto place = is_revert ? std::nullopt : FillingFor(history, **old, part.box)) {
       since = Version{history.regions.at(part.array->id())->fillings(*place).began()};
       GoOnFilling(history, part, *place);
@@ -215,6 +254,13 @@ void WriteTracker::Record(LogState& state, const CommittedWrite& write) const {
   const auto* newest = catalog.moments().Before({kLatest, ""});
   if (newest == nullptr) return;
   const Version newest_moment = newest->first.first;
+  // Thousands of ranks' parts ask the same of thousands of former entries.
+  std::map<std::tuple<ArrayId, std::int64_t, std::int64_t>, bool> known;
+  const auto are_blank = [&](ArrayId id, const Range& steps) {
+    const auto [answer, is_new] = known.try_emplace({id, steps.start, steps.stop});
+    if (is_new) answer->second = AreBlankInEverySnapshot(catalog, id, steps);
+    return answer->second;
+  };
   for (std::size_t i = 0; i < write.parts.size(); ++i) {
     const CommittedWrite::Part& part = write.parts[i];
     const bool adds = filled_since_[i] == write.version;
@@ -224,7 +270,7 @@ void WriteTracker::Record(LogState& state, const CommittedWrite& write) const {
     pb::WrittenRegions& regions = EditRegions(state.history, part.array->id());
     const Range& steps = part.box[part.array->layout->order_dim];
     const Box box = adds ? WholeSteps(*part.array, steps.start, steps.stop) : part.box;
-    if (adds && AreBlankInEverySnapshot(catalog, part.array->id(), steps)) {
+    if (adds && are_blank(part.array->id(), steps)) {
       AddRegion(*regions.mutable_added(), kMaxAddedRegions, box, newest_moment, write.version);
     } else {
       AddRegion(*regions.mutable_changed(), kMaxChangedRegions, box, newest_moment, write.version);

@@ -16,8 +16,7 @@ bool WouldOverwrite(const HistoryState& history, const ArrayEntry& array, const 
 class WriteTracker {
  public:
   // Call first. `before` is the catalog that the change met.
-  void Judge(HistoryState& history, const Catalog& before, const CommittedWrite& write,
-             bool is_revert);
+  void Judge(LogState& state, const Catalog& before, const CommittedWrite& write, bool is_revert);
   bool Overwrites(std::size_t part) const { return filled_since_[part] == Version{}; }
   // Call once the change has its moment, if it gets one.
   void Record(LogState& state, const CommittedWrite& write) const;

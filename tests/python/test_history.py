@@ -372,7 +372,6 @@ def test_an_open_view_refuses_a_step_that_a_revert_took(store, name, length):
         view["count"][1].load()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 32 pieces are remembered")
 def test_an_overwrite_among_many_pieces_of_an_unfinished_step_has_a_moment(store, name):
     series = store.create_array(f"{name}/a", (100, 60), "float32", dims=("time", "station"))
     for station in [*range(50), 40]:
@@ -392,7 +391,6 @@ def test_a_renamed_array_is_opened_as_it_was_only_by_its_old_name(store, name):
     assert store.open(f"{name}/old", at=then)[0] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is no deed")
 def test_a_change_of_cycles_has_a_moment(store, name):
     forecast = store.create_group(name)
     for steps in (4, 5):

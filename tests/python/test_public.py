@@ -166,6 +166,30 @@ def test_a_forecast_is_shown_as_its_best_series(store, get, shown):
     assert_array_equal(pixels(get(f"{tiles}/{TILE}")), before)
 
 
+@pytest.mark.parametrize("is_moved_away", [False, True])
+def test_a_purge_ends_the_addresses_that_hold_the_cycle(store, get, shown, name, is_moved_away):
+    store.purge("centre/open")  # Or it would share another test's address.
+    store.create_group(shown).set_cycles("%Y-%m-%d")
+    for day in ("2027-01-01", "2027-01-02"):
+        upwell.to_upwell(world(day), store.url(cycle := f"{shown}/{day}"))
+    ends = {"edr": "position?coords=POINT(5 85)&f=csv", "tiles": TILE}
+
+    def ask():
+        return [
+            f"{get(f'/current/best/{k}/{shown}').text.strip()}/{end}" for k, end in ends.items()
+        ]
+
+    old = ask()
+    if is_moved_away:
+        store.rename(cycle, cycle := name)
+    store.delete(cycle)
+    assert [get(path).status_code for path in old] == [200, 200]
+    store.purge(cycle)
+    assert [get(path).status_code for path in old] == [410, 410]
+    assert len(table(get(ask()[0]))) == 3
+    store.purge("centre/open")
+
+
 def test_each_pixel_has_the_colour_of_its_cell(store, get, shown):
     upwell.to_upwell(world().convert_calendar("noleap"), store.url(shown))
     options = "variables=sst&colorscalerange=0,700&style=magma&time=2027-01-01"

@@ -6,6 +6,7 @@ a view is served from a snapshot: a named one, or one that the server takes and 
 
 import contextlib
 import functools
+import os
 import threading
 import time
 from collections import deque
@@ -13,7 +14,7 @@ from dataclasses import replace
 
 from upwell._catalog import join
 from upwell._serving.addresses import MAP_PROTOCOLS, Address
-from upwell._serving.public import PublicSession
+from upwell._serving.public import SERVED_PREFIX, PublicSession
 from upwell._session import Session
 from upwell._views.posing import posing
 from upwell.errors import Dropped, Error, InvalidArgument, NotFound, PermissionDenied
@@ -52,13 +53,27 @@ def _start_releasing() -> None:
     threading.Thread(target=_keep_releasing, daemon=True).start()
 
 
+def _frozen(live: Session, group: str) -> Session:
+    snapshot = live.client.take_snapshot(0, group, SERVED_PREFIX)
+    return replace(live, snapshot=snapshot, temporary=True, process=os.getpid())
+
+
+def _lasts(live: Session, frozen: Session) -> bool:
+    """False once a purge has ended it."""
+    assert frozen.snapshot
+    with contextlib.suppress(NotFound):
+        return bool(live.at(frozen.snapshot.info.name))
+    return False
+
+
 def _take_snapshot(live: Session, group: str) -> str:
     """The public shares its snapshots, or one of its callers could end the others' addresses."""
     top = live.top_of(group) if isinstance(live, PublicSession) else ""
     with _lock:
         own = _kept.setdefault((live, top), deque())
-        if not (top and own and own[-1][0] - KEPT_S + SHARED_S > time.monotonic()):
-            own.append((time.monotonic() + KEPT_S, live.frozen(0, top or group, None)))
+        is_fresh = own and own[-1][0] - KEPT_S + SHARED_S > time.monotonic()
+        if not (top and is_fresh and _lasts(live, own[-1][1])):
+            own.append((time.monotonic() + KEPT_S, _frozen(live, top or group)))
         snapshot = own[-1][1].snapshot
     _start_releasing()
     _release_old()

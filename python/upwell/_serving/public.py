@@ -16,6 +16,8 @@ from upwell.errors import Error, NotFound, PermissionDenied
 MAX_PUBLIC_REPLIES = 16
 MAX_REPLIES_OF_ONE_CALLER = 4
 MAX_REQUESTS_OF_ONE_CALLER = 256  # With those that wait. Further ones are refused.
+# A snapshot that is taken under just this name is temporary, and a purge of what it holds ends it.
+SERVED_PREFIX = "temporary-served-"
 
 
 class TooManyRequests(Error):

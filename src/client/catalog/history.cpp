@@ -4,6 +4,7 @@
 #include "client/cluster/metadata.h"
 #include "client/write/write.h"
 #include "grid/reference.h"
+#include "log/history_clock.h"
 #include "wire/history_methods.h"
 
 namespace upwell {
@@ -13,6 +14,17 @@ Task<Status> CheckHasHistory(Client& client) {
   UPWELL_CO_LET(has_it, co_await HasLevel(client, Level::kRelease05));
   if (has_it) co_return Status();
   co_return Status(Code::kInvalidArgument, "history begins once all nodes have been upgraded");
+}
+
+// The least by which this machine's date is ahead of the cluster's. Zero if the two may agree.
+Task<Result<std::int64_t>> MeasureAheadUs(Client& client, pb::HistoryRequest request) {
+  request.set_date(true);
+  const std::int64_t asked_us = client.runtime().UnixTime() / 1us;
+  UPWELL_CO_LET(response, co_await AskAnyNode<HistoryMethod>(client, request, "list the history"));
+  const std::int64_t told_us = std::max(asked_us, client.runtime().UnixTime() / 1us);
+  const std::int64_t ahead_us =
+      std::clamp(response.date_us(), asked_us, told_us) - response.date_us();
+  co_return response.date_us() > 0 && std::abs(ahead_us) > kClockSlackUs ? ahead_us : 0;
 }
 
 Task<Status> CommitHistoryEdit(Client& client, std::string name, pb::Edit edit, bool* in_doubt) {
@@ -30,7 +42,11 @@ Task<Result<std::vector<MomentInfo>>> ListHistory(
   UPWELL_CO_TRY(co_await CheckHasHistory(client));
   pb::HistoryRequest request;
   request.set_name(std::move(name));
-  if (first_since) request.set_first_since_us(first_since->time_since_epoch() / 1us);
+  if (first_since) {
+    UPWELL_CO_LET(ahead_us, co_await MeasureAheadUs(client, request));
+    request.set_ahead_us(ahead_us);
+    request.set_first_since_us(first_since->time_since_epoch() / 1us);
+  }
   UPWELL_CO_LET(response, co_await AskAnyNode<HistoryMethod>(client, request, "list the history"));
   std::vector<MomentInfo> moments;
   for (const pb::HistoryResponse::Moment& one : response.moments()) {

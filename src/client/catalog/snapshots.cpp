@@ -33,8 +33,9 @@ Task<Result<std::vector<SnapshotInfo>>> DescribeSnapshots(Client& client, std::s
 
 Task<Result<SnapshotInfo>> TakeSnapshot(Client& client, ArrayId array, std::string group,
                                         std::string name, bool* in_doubt) {
-  const bool lasting = !name.empty();
-  if (!lasting) name = fmt::format("{}{:016x}", kTemporaryPrefix, client.runtime().Random());
+  const bool lasting = !name.empty() && name != kServedPrefix;
+  if (name.empty()) name = kTemporaryPrefix;
+  if (!lasting) name += fmt::format("{:016x}", client.runtime().Random());
   UPWELL_CO_TRY(CheckName(name));
   if (!group.empty()) UPWELL_CO_TRY(CheckNameOrReference(group));
   // A lasting one needs its key only for its id, so nobody keeps that.

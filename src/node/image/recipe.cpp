@@ -36,13 +36,6 @@ bool Keeps(const std::shared_ptr<const ArrayEntry>& array, const ChunkKey& chunk
   return array && !array->IsFreed(chunk);
 }
 
-bool SnapshotKeeps(const Catalog& catalog, Version version, const ChunkKey& chunk) {
-  return std::ranges::any_of(catalog.snapshots, [&](const auto& named) {
-    return named.second->version == version &&
-           Keeps(catalog.Find(chunk.array, *named.second), chunk);
-  });
-}
-
 }  // namespace
 
 Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
@@ -78,8 +71,9 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
   // A chunk that took a write after the root's position had not been dropped by then.
   const bool has_last_state =
       !pieces.empty() || (Keeps(present, chunk) && moment.at >= present->reverted_at);
-  const bool has_moment =
-      moment.pinned && pieces.empty() ? SnapshotKeeps(catalog, moment.at, chunk) : has_last_state;
+  const bool has_moment = moment.pinned && pieces.empty()
+                              ? Keeps(catalog.FindSeenAt(chunk.array, moment.at), chunk)
+                              : has_last_state;
   if (!has_moment && !Sabotaged("skip-recheck"))
     return Error(Code::kVersionGone, "chunk {} has been dropped or released since",
                  ToString(chunk));

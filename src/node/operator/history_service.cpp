@@ -7,17 +7,15 @@
 #include <cmath>
 #include <ranges>
 
-#include "base/limits.h"
+#include "base/scope.h"
 #include "log/encoding.h"
+#include "log/history_settings.h"
 #include "log/moments.h"
-#include "log/references.h"
-#include "log/revert.h"
-#include "node/access/access_control.h"
+#include "node/operator/history_upkeep.h"
 
 namespace upwell {
 namespace {
 
-constexpr std::size_t kMostDeedsNamed = 4;
 constexpr int kTimeoutsPerHalving = 3;
 constexpr Duration kPeakHalfLife = 10min;
 // History leaves room for this backlog and the next, each of which parity may double.
@@ -29,126 +27,42 @@ std::string InUtc(std::int64_t time_us) {
   return fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<std::time_t>(time_us / (1s / 1us))));
 }
 
-// False if it has no deed that concerns the name and that the caller may know of.
-bool DescribeMoment(const SnapshotEntry& moment, const std::string& name, const Rights& rights,
-                    pb::HistoryResponse::Moment& out) {
-  std::set<std::string> users;
-  std::vector<std::string> deeds;
-  for (pb::Deed deed : moment.moment->deeds()) {
-    if (!Concerns(deed, name) || !rights.MaySee(deed.name())) continue;
-    if (!rights.MaySee(deed.new_name())) deed.clear_new_name();
-    users.insert(deed.user());
-    if (std::ranges::count(deeds, ToString(deed)) == 0) deeds.push_back(ToString(deed));
-  }
-  if (deeds.size() > kMostDeedsNamed + 1) {
-    deeds[kMostDeedsNamed] = fmt::format("and {} more", deeds.size() - kMostDeedsNamed);
-    deeds.resize(kMostDeedsNamed + 1);
-  }
-  out.set_name(NameOfMoment(moment));
-  out.set_version(Raw(moment.version));
-  out.set_id(SnapshotIdOf(moment.release_key));
-  out.set_time_us(moment.time_us);
-  out.set_user(fmt::to_string(fmt::join(users, ", ")));
-  out.set_what(fmt::to_string(fmt::join(deeds, ", ")));
-  return !deeds.empty();
-}
-
-Result<pb::HistoryResponse> ListHistory(const LogState& state, const std::string& name,
-                                        const Rights& rights) {
-  pb::HistoryResponse response;
-  std::int64_t room_bytes = kMaxMessageHeadBytes / 2;
-  const std::vector<MomentPtr> moments = MomentsOf(*state.catalog, name);
-  for (const MomentPtr& moment : moments | std::views::reverse) {
-    pb::HistoryResponse::Moment out;
-    if (!DescribeMoment(*moment, name, rights, out)) continue;
-    room_bytes -= static_cast<std::int64_t>(out.ByteSizeLong());
-    if (room_bytes < 0)
-      return Status(Code::kLimitExceeded, "that history is too long to list; name a part of it");
-    *response.add_moments() = std::move(out);
-  }
-  return response;
-}
-
-// What happened to it before it got the name is under another.
-Status CheckNotRenamedInto(const Catalog& catalog, const std::string& name, const Rights& rights,
-                           std::int64_t since_us, Version before) {
-  for (const auto& [key, moment] : catalog.moments()) {
-    if (moment->time_us < since_us || moment->version >= before) continue;
-    for (const pb::Deed& deed : moment->moment->deeds()) {
-      if (deed.new_name().empty() || !IsWithin(name, deed.new_name())) continue;
-      return Error(
-          Code::kNotFound, "'{}' got its name only at {}{}", deed.new_name(),
-          InUtc(moment->time_us),
-          rights.MaySee(deed.name()) ? fmt::format("; before that it was '{}'", deed.name()) : "");
-    }
-  }
-  return {};
-}
-
-Result<pb::HistoryResponse> FirstMomentSince(const LogState& state, const std::string& name,
-                                             const Rights& rights, std::int64_t time_us) {
-  const std::vector<MomentPtr> moments = MomentsOf(*state.catalog, name);
-  const auto first = std::ranges::find_if(
-      moments, [time_us](const MomentPtr& one) { return one->moment->last_us() >= time_us; });
-  const std::int64_t from_us = WholeFromUs(state.history.settings, name, state.history.now_us);
-  if (time_us < from_us && (first == moments.end() || time_us < (*first)->time_us)) {
-    return Error(Code::kNotFound, "the history of '{}' reaches back only to {}", name,
-                 InUtc(from_us));
-  }
-  UPWELL_TRY(CheckNotRenamedInto(*state.catalog, name, rights, time_us,
-                                 first != moments.end() ? (*first)->version : kLatest));
-  pb::HistoryResponse response;
-  if (first != moments.end()) DescribeMoment(**first, name, rights, *response.add_moments());
-  return response;
-}
-
-Result<pb::HistoryResponse> DescribeRevert(const LogState& state, const std::string& name,
-                                           const Rights& rights, const std::string& to) {
-  UPWELL_TRY(rights.CheckWrite(name));
-  UPWELL_LET(moment, MomentThatKeeps(*state.catalog, to, name));
-  UPWELL_LET(plan, PlanRevert(state, name, *moment));
-  pb::HistoryResponse response;
-  response.set_plan(plan.digest);
-  response.set_moment_id(SnapshotIdOf(moment->release_key));
-  for (const RevertPlan::Copy& copy : plan.copies) {
-    pb::Part& part = *response.add_copies();
-    part.set_array(Raw(copy.array));
-    Encode(copy.box, part.mutable_box());
-  }
-  if (response.ByteSizeLong() <= kMaxTicketBytes) return response;
-  return Error(Code::kLimitExceeded, "too much of '{}' was overwritten; revert it in parts", name);
-}
-
 std::int64_t GaveWayUntilUs(const LogState& state) {
   const pb::HistorySetting* all = state.history.settings.Get("");
   return all != nullptr ? all->whole_from_us() : 0;
+}
+
+// Such as ` in the archive, of "ocean" up to 2027-01-08T09:00:00Z`, for the latest few.
+std::string WhatGaveWay(const LogState& state) {
+  constexpr std::array kWants = {"", " in the archive", " in the catalog", " in a node's memory"};
+  constexpr std::size_t kMostNamed = 3;
+  std::vector<const pb::HistorySetting*> settings;
+  for (const auto& [name, setting] : state.history.settings) {
+    if ((name.empty() || setting.gave_way_for() != pb::HistorySetting::NOTHING) &&
+        setting.whole_from_us() > state.history.now_us - kUsualKeepUs)
+      settings.push_back(&setting);
+  }
+  std::ranges::stable_sort(settings, std::greater(), &pb::HistorySetting::whole_from_us);
+  std::vector<std::string> named;
+  for (const pb::HistorySetting* one : settings | std::views::take(kMostNamed)) {
+    named.push_back(fmt::format("{}, {}up to {}", kWants.at(one->gave_way_for()),
+                                one->name().empty() ? "" : fmt::format("of {:?} ", one->name()),
+                                InUtc(one->whole_from_us())));
+  }
+  return fmt::to_string(fmt::join(named, ", and"));
 }
 
 }  // namespace
 
 std::string ReachOfHistory(const LogState& state) {
   const auto& moments = state.catalog->moments();
-  const bool gave_way = GaveWayUntilUs(state) > WholeFromUs({}, "", state.history.now_us);
+  const std::string gone = WhatGaveWay(state);
   if (moments.empty())
-    return gave_way ? "history is empty, since its moments had to make room" : "";
+    return gone.empty() ? "" : "history is empty, since its moments had to make room" + gone;
   return fmt::format("history reaches back to {}, with {} moment{}{}",
                      InUtc(moments.begin()->second->time_us), moments.size(),
                      moments.size() == 1 ? "" : "s",
-                     gave_way ? "; older ones had to make room" : "");
-}
-
-Answered<HistoryMethod> HistoryService::Serve(const pb::HistoryRequest& request, const Call& call) {
-  UPWELL_CO_TRY(co_await barriers_.Pass());
-  const LogState& state = log_.state();
-  UPWELL_CO_LET(rights, RightsOf(state, call.from->account));
-  UPWELL_CO_LET(name, Resolve(*state.catalog, Reference::Parse(request.name())));
-  if (!name.empty()) UPWELL_CO_TRY(rights.CheckSeeFound(name));
-  UPWELL_CO_LET(response, request.has_revert_to()
-                              ? DescribeRevert(state, name, rights, request.revert_to())
-                          : request.has_first_since_us()
-                              ? FirstMomentSince(state, name, rights, request.first_since_us())
-                              : ListHistory(state, name, rights));
-  co_return Answer<pb::HistoryResponse>{std::move(response)};
+                     gone.empty() ? "" : "; older ones had to make room" + gone);
 }
 
 // Nothing is freed until the backlog has been archived, so once the archive is full it is too late.
@@ -174,6 +88,8 @@ Task<HistoryService::Room> HistoryService::RoomForHistory() {
 // Nobody knows how much room a moment holds, so the older half goes until there is enough. Room
 // comes free only with the next recovery point, which every node must give time for.
 Task<> HistoryService::Run(std::function<bool()> writers_wait) {
+  Scope upkeep;
+  upkeep.Spawn(TendHistory(log_, options_, runtime_, appender_));
   std::int64_t gave_way_until_us = GaveWayUntilUs(log_.state());
   Version gave_way_at{};
   for (MonotonicTime next_turn = Now();;) {
@@ -194,18 +110,13 @@ Task<> HistoryService::Run(std::function<bool()> writers_wait) {
       if (room != Room::kEnough || moments.empty()) gave_way_at = log_.state().version;
     }
     if (moments.empty() || log_.state().closed) continue;
-    const auto has_expired = [now_us = runtime_.UnixTime() / 1us](const auto& entry) {
-      return HasExpired(*entry.second, now_us);
-    };
     // Each makes write-back upload the same chunks once more.
     const Version checkpoint = log_.machine().checkpoint().version;
     const auto is_a_burden = [&](const auto& entry) {
       return entry.first.first > checkpoint && RepeatsMomentBefore(*catalog, *entry.second);
     };
     pb::HistoryEdit edit;
-    if (log_.IsCommitter() && std::ranges::any_of(moments, has_expired)) {
-      edit.set_expire(true);
-    } else if (room == Room::kNone || (room == Room::kShort && Now() >= next_turn)) {
+    if (room == Room::kNone || (room == Room::kShort && Now() >= next_turn)) {
       const auto middle = std::next(moments.begin(), (std::ssize(moments) - 1) / 2);
       spdlog::warn("the archive is nearly full, so the history up to {} goes",
                    InUtc(middle->second->time_us));

@@ -1,16 +1,14 @@
-// Lists moments for clients, and has the log forget those that are too old or take needed room.
+// Has the log forget the moments that take needed room.
 #pragma once
 
 #include <functional>
 
 #include "node/common/options.h"
+#include "node/operator/history_queries.h"
 #include "node/replica/appender.h"
-#include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
 #include "node/write/dirty_chunks.h"
-#include "rpc/server.h"
 #include "runtime/archive.h"
-#include "wire/history_methods.h"
 
 namespace upwell {
 
@@ -26,16 +24,18 @@ class HistoryService {
       : log_(log),
         options_(options),
         runtime_(runtime),
-        barriers_(barriers),
         appender_(appender),
         archive_(archive),
         dirty_(dirty),
-        was_refused_(std::move(was_refused)) {}
+        was_refused_(std::move(was_refused)),
+        queries_(log, runtime, barriers, appender.clock()) {}
 
   // `writers_wait` says whether this node's journal is waiting for the archive.
   Task<> Run(std::function<bool()> writers_wait);
 
-  Answered<HistoryMethod> Serve(const pb::HistoryRequest& request, const Call& call);
+  Answered<HistoryMethod> Serve(const pb::HistoryRequest& request, const Call& call) {
+    return queries_.Serve(request, call);
+  }
 
  private:
   enum class Room { kEnough, kShort, kNone };
@@ -46,11 +46,11 @@ class HistoryService {
   const LogView& log_;
   const NodeOptions& options_;
   Runtime& runtime_;
-  Barriers& barriers_;
   Appender& appender_;
   Archive& archive_;
   const DirtyChunks& dirty_;
   const std::function<bool()> was_refused_;
+  HistoryQueries queries_;
   std::int64_t most_free_bytes_ = 0;
   double peak_backlog_bytes_ = 0;  // Of the cluster, as of `peak_at_`.
   MonotonicTime peak_at_ = Now();

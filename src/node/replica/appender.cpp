@@ -43,6 +43,7 @@ Appender::Appender(const LogView& log, const NodeOptions& options, Runtime& runt
       notes_(notes) {}
 
 void Appender::OnRecord(const AppliedRecord& applied) {
+  clock_.Follow();
   if (in_flight_.empty() || applied.batch_nonce != nonce_) return;
   in_flight_.front().Set(applied.outcome);
   in_flight_.pop_front();
@@ -126,6 +127,10 @@ pb::Batch Appender::TakeBatch() {
   batch.set_previous_checksum(log_.state().last_checksum);
   batch.set_nonce(nonce_ = runtime_.Random());
   if (Level{batch.format()} >= Level::kRelease05) batch.set_time_us(runtime_.UnixTime() / 1us);
+  if (Level{batch.format()} >= Level::kRelease06 && log_.self() != MemberId{}) {
+    batch.set_elapsed_us(log_.state().history.clock.has_now() ? clock_.IdleUs() : 0);
+    batch.set_follows_outage(!clock_.saw_it_advance());
+  }
   std::set<WriteId> taken;
   const Catalog& catalog = *log_.state().catalog;
   std::size_t bytes = 0;

@@ -8,6 +8,7 @@
 #include "node/common/options.h"
 #include "node/replica/barriers.h"
 #include "node/replica/call_committer.h"
+#include "node/replica/log_clock.h"
 #include "node/replica/log_view.h"
 #include "node/replica/notes.h"
 #include "rpc/caller.h"
@@ -47,6 +48,8 @@ class Appender {
   // Why the batch in flight cannot be stored, once that has lasted for a while.
   const Status& trouble() const { return trouble_; }
 
+  LogClock& clock() { return clock_; }
+
   // Hands a client's request on to the committer, for a client that cannot reach it.
   template <typename M>
   Answered<M> PassOn(M::Request request) {
@@ -77,6 +80,7 @@ class Appender {
   Follower& follower_;
   Barriers& barriers_;
   Notes& notes_;
+  LogClock clock_{log_};
   std::deque<Entry> queue_;
   Signal queued_;
   std::function<Version()> due_write_horizon_ = [] { return Version{}; };

@@ -38,7 +38,11 @@ std::vector<ReadableView> ViewsOf(const LogState& state) {
                          array = catalog->Find(id, *snapshot);
                        return array && !array->IsFreed(chunk);
                      },
-                     entry->copy ? ClaimsOf(entry->copy, entry->version) : nullptr});
+                     entry->copy ? ClaimsOf(entry->copy, entry->version) : nullptr,
+                     // The first function keeps the catalog alive.
+                     [catalog = catalog.get(), version = entry->version](const ChunkKey& chunk) {
+                       return catalog->NextVersionWith(chunk, version);
+                     }});
   }
   std::ranges::sort(views, {}, &ReadableView::version);
   views.push_back({state.version,

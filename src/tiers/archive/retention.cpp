@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
 
 #include "tiers/common/stored.h"
 
@@ -25,14 +24,23 @@ std::optional<std::uint64_t> DigestOfDropped(const RangeSet& dropped, std::int64
 
 }  // namespace
 
+Retention::Retention(std::vector<ReadableView> views) : views_(std::move(views)) {
+  if (!std::ranges::is_sorted(views_, {}, &ReadableView::version))
+    std::ranges::stable_sort(views_, {}, &ReadableView::version);
+}
+
 bool Retention::Needs(std::span<const ImageRow> rows, std::size_t index) const {
   const ImageRow& row = rows[index];
   const bool superseded = index + 1 < rows.size() && rows[index + 1].key == row.key;
-  return std::ranges::any_of(views_ | std::views::reverse, [&](const ReadableView& view) {
-    if (view.version < row.version) return false;
-    if (superseded && rows[index + 1].version <= view.version) return false;
-    return view.Sees(row.key);
-  });
+  const auto from = [this](Version version) {
+    return std::ranges::lower_bound(views_, version, {}, &ReadableView::version);
+  };
+  const auto end = superseded ? from(rows[index + 1].version) : views_.end();
+  auto view = from(row.version);
+  if (view < end && end[-1].Sees(row.key)) return true;
+  while (view < end && !view->Sees(row.key))
+    view = std::max(view + 1, view->next_to_see ? from(view->next_to_see(row.key)) : view);
+  return view < end;
 }
 
 std::uint64_t Retention::Fingerprint(const ChunkKey& first, const ChunkKey& last, Version oldest,

@@ -25,11 +25,14 @@ struct ReadableView {
   // Visits the arrays from `first` to `last`. Thousands of snapshots may see an array alike, so
   // only the newest of them need be visited, and through any view's `list`. May be empty.
   List list;
+  // For a chunk that it does not see: no later view before this version does, unless it is the
+  // last of all. May be empty.
+  std::function<Version(const ChunkKey&)> next_to_see = {};
 };
 
 class Retention {
  public:
-  explicit Retention(std::vector<ReadableView> views) : views_(std::move(views)) {}
+  explicit Retention(std::vector<ReadableView> views);
 
   // Whether some view needs `rows[index]`. The rows are in order, and hold all of that chunk's.
   bool Needs(std::span<const ImageRow> rows, std::size_t index) const;

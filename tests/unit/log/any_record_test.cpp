@@ -1,5 +1,6 @@
 // Feeds the machine arbitrary records. One that crashed it would stop every node, for good.
 #include <random>
+#include <ranges>
 
 #include "base/limits.h"
 #include "log/breadth.h"
@@ -466,6 +467,28 @@ std::map<std::string, std::uint64_t> Kept(const Catalog& catalog, const Snapshot
   return kept;
 }
 
+// The searches that leap over most moments must find what a look at each of them finds.
+void ExpectSearchesFindAll(const Catalog& catalog, const ChunkKey& chunk) {
+  std::int64_t most_cells = 0;
+  std::map<Version, std::shared_ptr<const ArrayEntry>> seen;
+  for (const auto& [name, snapshot] : catalog.snapshots) {
+    auto& array = seen[snapshot->version];
+    if (!array) array = catalog.Find(chunk.array, *snapshot);
+    if (array && array->HasCellsIn(chunk))
+      most_cells = std::max(most_cells, array->InsideOf(chunk).cell_count());
+  }
+  if (const auto array = catalog.Find(chunk.array); array && array->HasCellsIn(chunk))
+    most_cells = array->InsideOf(chunk).cell_count();
+  const auto widest = catalog.FindReadable(chunk);
+  EXPECT_EQ(widest ? widest->InsideOf(chunk).cell_count() : 0, most_cells);
+  Version next = kLatest;
+  for (const auto& [version, array] : seen | std::views::reverse) {
+    EXPECT_EQ(catalog.FindSeenAt(chunk.array, version), array);
+    if (array && !array->IsFreed(chunk)) next = version;
+    EXPECT_LE(catalog.NextVersionWith(chunk, version), next);
+  }
+}
+
 TEST(AnySnapshotOrMoment, ShowsItsVersionThroughAnyRevertsAndPurges) {
   int reverts = 0;
   for (std::uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
@@ -483,9 +506,52 @@ TEST(AnySnapshotOrMoment, ShowsItsVersionThroughAnyRevertsAndPurges) {
       for (const auto& [name, snapshot] : now.snapshots)
         EXPECT_EQ(Kept(now, *snapshot, true),
                   Kept(*catalogs.at(snapshot->version), *snapshot, false));
+      std::set<ArrayId> edited;
+      for (const auto& [key, former] : now.history().by_id()) edited.insert(key.first);
+      for (const ArrayId id : edited)
+        ExpectSearchesFindAll(now, {.array = id, .step = static_cast<std::uint32_t>(i % 3)});
     }
   }
   EXPECT_GT(reverts, 100);
+}
+
+TEST(AnySnapshotOrMoment, IsFoundAmongThoseOfManyDropsResizesAndReverts) {
+  for (std::uint64_t seed = 0; seed < 10 && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed);
+    const auto below = [&](std::int64_t count) {
+      return static_cast<std::int64_t>(random() % count);
+    };
+    TestLog log(1);
+    pb::Record creation = log.NewChange();
+    TestLog::AddCreate(creation, "a", 1);
+    creation.mutable_change()->mutable_edits(0)->mutable_create_array()->mutable_spec()->set_chunks(
+        0, 3);
+    log.Accept(creation);
+    const ArrayId id = log.state().catalog->names.at("a");
+    for (int i = 0; i < 120; ++i) {
+      const std::int64_t length = log.state().catalog->Find(id)->spec.shape[0];
+      const std::vector<MomentPtr> moments = MomentsOf(*log.state().catalog, "a");
+      pb::Record record = log.NewChange();
+      pb::Edit& edit = *record.mutable_change()->add_edits();
+      if (below(25) == 0 && !moments.empty()) {
+        const SnapshotEntry& moment = *moments[below(std::ssize(moments))];
+        edit.mutable_history()->set_name("a");
+        edit.mutable_history()->mutable_revert()->set_moment(NameOfMoment(moment));
+        edit.mutable_history()->mutable_revert()->set_plan(
+            PlanRevert(log.state(), "a", moment)->digest);
+      } else if (below(3) == 0) {
+        edit.mutable_resize()->set_array(Raw(id));
+        edit.mutable_resize()->add_shape(length + 1);
+      } else {
+        edit.mutable_drop()->set_array(Raw(id));
+        edit.mutable_drop()->set_start(below(length));
+        edit.mutable_drop()->set_stop(edit.drop().start() + 1);
+      }
+      log.Accept(record);
+      for (std::uint32_t step = 0; step < 12; ++step)
+        ExpectSearchesFindAll(*log.state().catalog, {.array = id, .step = step});
+    }
+  }
 }
 
 // Whether a read of the step, or a wait for it, that succeeded before must now have another

@@ -3,6 +3,8 @@
 
 #include "base/limits.h"
 #include "log/catalog_rules.h"
+#include "log/history_limits.h"
+#include "log/history_reach.h"
 #include "log/revert.h"
 #include "unit/log/test_log.h"
 
@@ -49,6 +51,18 @@ class Moments : public testing::Test {
     pb::Edit edit;
     edit.set_remove(name);
     ASSERT_TRUE(Edit(edit).ok());
+  }
+
+  void Expire(Duration date) {
+    pb::Edit edit;
+    edit.mutable_history()->set_expire(true);
+    edit.mutable_history()->set_date_us(date / 1us);
+    ASSERT_TRUE(Edit(edit).ok());
+  }
+
+  Result<MomentPtr> At(const std::string& name, Duration time, Duration ahead = {}) const {
+    return MomentAtTime(log_.state(), Rights::ToRead(), name,
+                        {time / 1us, log_.time / 1us, ahead / 1us});
   }
 
   const Box first_step_{{0, 1}, {0, 3000}};
@@ -124,25 +138,88 @@ TEST_F(Moments, EndAfterADayAndLeaveNothingBehind) {
   Write(first_step_);
   Write(first_step_);
   CreateAndDelete("a");
-  pb::Edit expire;
-  expire.mutable_history()->set_expire(true);
   log_.time += 24h - 1s;
-  ASSERT_TRUE(Edit(expire).ok());
+  Expire(log_.time);
   EXPECT_EQ(All().size(), 2);
   log_.time += 1s;
-  ASSERT_TRUE(Edit(expire).ok());
+  Expire(log_.time);
   pb::Record checkpoint;
   checkpoint.set_checkpoint(true);
   log_.Accept(checkpoint);
   EXPECT_TRUE(catalog().snapshots.empty() && catalog().history().by_name().empty());
-  EXPECT_TRUE(log_.state().history.empty());
+  EXPECT_TRUE(log_.state().history.settings.empty() && log_.state().history.regions.empty());
 }
 
 TEST_F(Moments, TheOldestGoWhenThereAreTooMany) {
   for (int i = 0; i < kMaxMoments + 5; ++i, log_.time += 1s) CreateAndDelete(fmt::format("a{}", i));
   EXPECT_EQ(All().size(), kMaxMoments);
   EXPECT_EQ(All().front()->subject, "a5");
-  EXPECT_EQ(WholeFromUs(log_.state().history.settings, "a0", log_.time / 1us), 4s / 1us + 1);
+  EXPECT_EQ(At("a4", 4s).code(), Code::kNotFound);
+  EXPECT_EQ(*At("a4", 4s + 1us), nullptr);
+}
+
+TEST_F(Moments, TheSubjectThatHasTheMostGivesWay) {
+  CreateAndDelete("precious");
+  for (int i = 0; i < kMaxMoments; ++i) CreateAndDelete(fmt::format("busy/a{}", i));
+  EXPECT_EQ(All().size(), kMaxMoments);
+  EXPECT_EQ(All().front()->subject, "precious");
+}
+
+TEST_F(Moments, EndOnlyOnceTheirTimeHasPassedByTwoClocks) {
+  log_.time = 1000h;
+  CreateAndDelete("a");
+  log_.date_error = -48h;
+  CreateAndDelete("b");
+  log_.date_error = 48h;
+  Expire(log_.time + 48h);
+  EXPECT_EQ(All().size(), 2);
+  log_.date_error = 0h;
+  log_.time += 24h;
+  Expire(log_.time - 1s);
+  EXPECT_EQ(MomentsOf(catalog(), "a").size(), 1);
+  Expire(log_.time);
+  EXPECT_TRUE(All().empty());
+}
+
+TEST_F(Moments, ATimeIsRefusedIfTheCallersClockPutsItOnTheOtherSideOfAChange) {
+  log_.time = 1000h;
+  CreateAndDelete("a");
+  log_.time += 1h;
+  EXPECT_EQ(At("a", 1000h + 1min, /*ahead=*/2min).code(), Code::kNotFound);
+  EXPECT_EQ(At("a", 1000h - 1min, /*ahead=*/-2min).code(), Code::kNotFound);
+  EXPECT_EQ(*At("a", 1000h + 3min, /*ahead=*/2min), nullptr);
+  EXPECT_EQ(*At("a", 1000h - 3min, /*ahead=*/-2min), All()[0]);
+}
+
+TEST_F(Moments, NoTimeFromBeforeTheUpgradeIsAnswered) {
+  LogState old = log_.state();
+  old.history = {};
+  log_.machine.Restore(old);
+  log_.time = 1000h;
+  CreateAndDelete("a");
+  EXPECT_EQ(At("run", 1000h - 1s).code(), Code::kNotFound);
+  EXPECT_EQ(*At("run", 1000h + 1s), nullptr);
+}
+
+TEST_F(Moments, OfDropsAreJoinedAndThoseOfDeletesEndToFitTheSmallestMemory) {
+  constexpr std::int64_t kMemoryBytes = 600 * kKiB;
+  CreateAndDelete("precious");
+  Write({{0, 1000}, {0, 3000}});
+  pb::Edit edit;
+  edit.mutable_history()->mutable_memory()->set_member(Raw(log_.state().members.begin()->first));
+  edit.mutable_history()->mutable_memory()->set_bytes(kMemoryBytes);
+  ASSERT_TRUE(Edit(edit).ok());
+  const Version whole = log_.state().version;
+  edit.mutable_drop()->set_array(Raw(catalog().names.at("run/sst")));
+  for (int step = 1; step < 900; ++step, log_.time += 1min) {
+    edit.mutable_drop()->set_stop(step);
+    ASSERT_TRUE(Edit(edit).ok());
+  }
+  EXPECT_LE(ResidentBytesOfHistory(catalog()), kMemoryBytes / 5);
+  EXPECT_EQ(All()[1]->version, whole);
+  for (int i = 0; i < 900; ++i) CreateAndDelete(fmt::format("run/other/a{}", i));
+  EXPECT_LE(ResidentBytesOfHistory(catalog()), kMemoryBytes * 2 / 5);
+  EXPECT_EQ(All()[0]->subject, "precious");
 }
 
 TEST_F(Moments, ARevertCopiesOnlyWhatWasOverwrittenAndIsRefusedIfMoreHasBeenSince) {

@@ -23,7 +23,8 @@ class TestLog {
     pb::Batch batch;
     batch.set_format(Raw(state().level));
     batch.set_previous_checksum(state().last_checksum);
-    batch.set_time_us(time / 1us);
+    batch.set_time_us((time + date_error) / 1us);
+    batch.set_elapsed_us((time - applied_at_) / 1us);
     *batch.add_records() = record;
     return batch.SerializeAsString();
   }
@@ -32,6 +33,7 @@ class TestLog {
     Status status;
     const auto observe = [&](const AppliedRecord& applied) { status = applied.outcome.status; };
     EXPECT_TRUE(machine.Apply(BatchOf(record), observe).ok());
+    applied_at_ = time;
     return status;
   }
   void Accept(const pb::Record& record) {
@@ -87,9 +89,11 @@ class TestLog {
 
   LogMachine machine;
   Duration time{};
+  Duration date_error{};
 
  private:
   std::uint64_t changes_ = 0;
+  Duration applied_at_{};
 };
 
 }  // namespace upwell

@@ -1,0 +1,128 @@
+#include "log/history_edits.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "grid/spec.h"
+#include "log/catalog_draft.h"
+#include "log/catalog_rules.h"
+#include "log/history_clock.h"
+#include "log/history_limits.h"
+#include "log/purge.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kLongestKeepUs = 100 * 365 * kUsualKeepUs;
+
+bool HasRoomForKeep(const MomentBook& book, const std::string& name) {
+  const HistorySettings& settings = book.settings;
+  if (std::ssize(settings) < kMaxHistorySettings) return true;
+  if (book.state.level < Level::kRelease06) return settings.contains(name);
+  return std::ranges::count_if(settings, [&name](const auto& entry) {
+           return entry.second.has_keep_us() && entry.first != name;
+         }) < kMaxHistorySettings;
+}
+
+Status SetKeep(const MomentBook& book, const Rights& rights, const std::string& name,
+               std::int64_t keep_us) {
+  const auto& [state, catalog, settings] = book;
+  if (!catalog.Has(name)) return NoSuch("array or group", name);
+  if (keep_us < 0 || keep_us > kLongestKeepUs)
+    return {Code::kInvalidArgument, "history can be kept for no time, or for up to 100 years"};
+  if (keep_us > 0 && KeepUsOf(settings, ParentOf(name)) == 0) {
+    return Error(Code::kInvalidArgument, "a group above '{}' keeps no history; change that first",
+                 name);
+  }
+  if (!HasRoomForKeep(book, name)) {
+    return Error(Code::kLimitExceeded,
+                 "{} names have said how long their history is; say it for a group above them",
+                 kMaxHistorySettings);
+  }
+  if (state.level < Level::kRelease06) {
+    const std::int64_t whole_from_us = state.history.now_us - KeepUsOf(settings, name);
+    pb::HistorySetting& setting = EditSetting(settings, name);
+    setting.set_whole_from_us(std::max(setting.whole_from_us(), whole_from_us));
+  } else if (const std::int64_t marked_us = MarkedUsOf(settings, name); keep_us > marked_us) {
+    EditSetting(settings, name).set_keep_us(keep_us);  // Or the mark would be too old to keep.
+    MarkHistory(state, settings, name, HistoryMark::kLost,
+                StampBefore(state.history.clock.now(), marked_us));
+  }
+  EditSetting(settings, name).set_keep_us(keep_us);
+  if (keep_us == 0) Purge(book, rights, name);
+  for (const MomentPtr& old : MomentsOf(catalog, name))
+    book.Put(*old, *old->moment, DeedsOf(*old->moment));
+  return {};
+}
+
+void PurgeEverything(const MomentBook& book) {
+  for (const auto& [key, moment] : book.state.catalog->moments()) {
+    if (book.state.level < Level::kRelease06)
+      EditSetting(book.settings, moment->subject).set_whole_from_us(book.state.history.now_us);
+    book.End(moment);
+  }
+  EndServedSnapshots(book, "");
+}
+
+void JoinRepeatsAfter(const MomentBook& book, Version version) {
+  for (const auto& [key, moment] : book.state.catalog->moments()) {
+    if (key.first <= version || !RepeatsMomentBefore(book.catalog, *moment)) continue;
+    if (book.state.level >= Level::kRelease06) {
+      book.Join(moment);
+    } else {
+      book.Share(*MomentBefore(book.catalog, moment->subject, moment->version), {},
+                 moment->moment->last_us());
+      book.End(moment);
+    }
+  }
+}
+
+}  // namespace
+
+Status EditHistory(const LogState& state, const Rights& rights, const pb::HistoryEdit& edit,
+                   Catalog& catalog, HistoryState& history) {
+  const MomentBook book{state, catalog, history.settings};
+  const bool is_level6 = state.level >= Level::kRelease06;
+  switch (edit.kind_case()) {
+    case pb::HistoryEdit::kKeepUs:
+      return SetKeep(book, rights, edit.name(), edit.keep_us());
+    case pb::HistoryEdit::kPurge:
+      if (edit.name().empty()) {
+        PurgeEverything(book);
+      } else {
+        UPWELL_TRY(CheckName(edit.name()));
+        Purge(book, rights, edit.name());
+      }
+      return {};
+    case pb::HistoryEdit::kExpire:
+      for (const auto& [key, moment] : state.catalog->moments()) {
+        if (HasExpired(state, *moment, is_level6 ? edit.date_us() : state.history.now_us))
+          book.End(moment);
+      }
+      return {};
+    case pb::HistoryEdit::kForgetThrough: {
+      const std::string subject = is_level6 ? edit.name() : "";
+      for (const auto& [key, moment] : state.catalog->moments()) {
+        if (key.first <= Version{edit.forget_through()} && IsWithin(moment->subject, subject))
+          book.GiveWay(moment, subject, pb::HistorySetting::ARCHIVE);
+      }
+      return {};
+    }
+    case pb::HistoryEdit::kThinAfter:
+      JoinRepeatsAfter(book, Version{edit.thin_after()});
+      return {};
+    case pb::HistoryEdit::kMemory:
+      if (!is_level6 || edit.memory().bytes() <= 0) break;
+      history.memory_bytes[MemberId{edit.memory().member()}] = edit.memory().bytes();
+      std::erase_if(history.memory_bytes,
+                    [&state](const auto& entry) { return !state.InGoodStanding(entry.first); });
+      KeepHistoryWithinLimits(book, history.memory_bytes);
+      return {};
+    case pb::HistoryEdit::kRevert:
+    case pb::HistoryEdit::KIND_NOT_SET:
+      break;
+  }
+  return {Code::kInvalidArgument, "this release does not know that edit of the history"};
+}
+
+}  // namespace upwell

@@ -1,0 +1,39 @@
+// How long each name keeps history, and the marks of the deeds that its moments lack.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "log/state.h"
+
+namespace upwell {
+
+inline constexpr std::int64_t kUsualKeepUs = 24h / 1us;
+inline constexpr std::int64_t kMaxHistorySettings = 10'000;
+
+inline std::string SubjectOf(const std::string& name) { return name.substr(0, name.find('/')); }
+
+// Those of the name and of all below it.
+std::vector<pb::HistorySetting> SettingsWithin(const HistorySettings& settings,
+                                               const std::string& name);
+pb::HistorySetting& EditSetting(HistorySettings& settings, const std::string& name);
+
+bool KeepsNone(const pb::HistorySetting& setting);
+// The nearest setting counts, except that nothing below one that keeps none has a history.
+std::int64_t KeepUsOf(const HistorySettings& settings, std::string name);
+// For so long, each deed that concerns the name has either a moment or a mark.
+std::int64_t MarkedUsOf(const HistorySettings& settings, std::string name);
+
+// As in `pb::HistorySetting`.
+enum class HistoryMark { kLost, kUnkept, kNamed };
+// Does nothing below level 6. With too many settings, a group above the name gets the mark.
+void MarkHistory(const LogState& state, HistorySettings& settings, std::string name,
+                 HistoryMark kind, const pb::Stamp& stamp);
+
+// Call for each deed of a change, once that has its moments. `before` is the catalog that it met.
+void FollowDeed(LogState& state, const Catalog& before, const pb::Deed& deed);
+
+// For checkpoints.
+void ForgetNeedlessSettings(LogState& state);
+
+}  // namespace upwell
