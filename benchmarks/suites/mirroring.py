@@ -40,13 +40,12 @@ def timed(call: Callable[..., Any], *arguments: Any) -> float:
 
 
 def check(root: Any, target: str, is_icechunk: bool) -> None:
-    with mirroring.opened(target) as place:
-        store: Any = place.root
-        if is_icechunk:
-            store = repositories.opened(target).readonly_session("main").store
-        copy: Any = zarr.open_group(store, mode="r")
-        for path in (f"{cycle}/{name}" for cycle in root for name in ["time", *VARIABLES]):
-            assert np.array_equal(copy[path][...], root[path][...], equal_nan=True), path
+    store: Any = mirroring.opened(target).root
+    if is_icechunk:
+        store = repositories.opened(target).readonly_session("main").store
+    copy: Any = zarr.open_group(store, mode="r")
+    for path in (f"{cycle}/{name}" for cycle in root for name in ["time", *VARIABLES]):
+        assert np.array_equal(copy[path][...], root[path][...], equal_nan=True), path
 
 
 def measure(address: str, size: str, target: str, is_icechunk: bool) -> dict[str, Any]:

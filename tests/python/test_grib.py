@@ -29,8 +29,10 @@ def _encode(fields):
     messages = []
     for cells, keys in fields:
         handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
-        for key, value in (GRID | keys | {"bitmapPresent": 1, "missingValue": -1}).items():
-            eccodes.codes_set(handle, key, value)
+        base = {"bitsPerValue": 16} if "gridType" in keys else GRID
+        for key, value in (base | keys | {"bitmapPresent": 1, "missingValue": -1}).items():
+            if "LastGridPoint" not in key or eccodes.codes_is_defined(handle, key):
+                eccodes.codes_set(handle, key, value)
         eccodes.codes_set_values(handle, np.nan_to_num(cells, nan=-1).astype(float).ravel())
         messages.append(eccodes.codes_get_message(handle))
     return messages
@@ -231,3 +233,138 @@ def test_it_is_not_joined_with_netcdf(write, load, tmp_path):
     xr.Dataset({"a": 1}).to_netcdf(tmp_path / "a.nc")
     with pytest.raises(ValueError, match=r"a\.nc is not GRIB"):
         load([write("first", (1, {})), tmp_path / "a.nc"])
+
+
+def surface(kind, top, bottom=None):
+    ends = {"First": top} | ({} if bottom is None else {"Second": bottom})
+    return {
+        f"{key}Of{which}FixedSurface": value
+        for which, end in ends.items()
+        for key, value in {"type": kind, "scaleFactor": 0, "scaledValue": end}.items()
+    }
+
+
+SPHERE = {"shapeOfTheEarth": 6, "Nx": 4, "Ny": 3}
+STEPS = {"DxInMetres": 300_000, "DyInMetres": 200_000}
+LAMBERT = {"gridType": "lambert", **SPHERE, **STEPS, "LoVInDegrees": 10, "LaDInDegrees": 40}
+LAMBERT |= {"Latin1InDegrees": 40, "Latin2InDegrees": 40}
+POLAR = {"gridType": "polar_stereographic", **SPHERE, **STEPS, "LaDInDegrees": 60}
+MERCATOR = {"gridType": "mercator", **SPHERE, "DiInMetres": 300_000, "DjInMetres": 200_000}
+MERCATOR |= {"LaDInDegrees": 20, "orientationOfTheGrid": 0}
+PROJECTIONS = [
+    LAMBERT,
+    LAMBERT | {"shapeOfTheEarth": 5, "Latin2InDegrees": 60},
+    LAMBERT | {"LaDInDegrees": -30, "Latin1InDegrees": -30, "Latin2InDegrees": -10},
+    POLAR,
+    POLAR | {"projectionCentreFlag": 128, "LaDInDegrees": -60},
+    MERCATOR,
+    MERCATOR | {"shapeOfTheEarth": 5},
+    {"gridType": "rotated_ll", **GRID, "latitudeOfSouthernPoleInDegrees": -90},
+]
+FLAGS = "iScansNegatively", "jScansPositively", "jPointsAreConsecutive", "alternativeRowScanning"
+
+
+def corners(first, last):
+    return {
+        f"{axis}Of{end}GridPointInDegrees": float(angle)
+        for end, place in {"First": first, "Last": last}.items()
+        for axis, angle in zip(("latitude", "longitude"), place, strict=True)
+    }
+
+
+def places_by_value(data):
+    order = np.argsort(data.t.values.ravel())
+    return np.stack([data.latitude.values.ravel(), data.longitude.values.ravel() % 360], 1)[order]
+
+
+@pytest.mark.parametrize("grid", PROJECTIONS)
+def test_a_cell_has_its_place_however_the_grid_is_scanned(tmp_path, write, load, grid):
+    cells = np.arange(12).reshape(SHAPE)
+    plain = grid | {"jScansPositively": 1} | corners((35, 355), (37, 358))
+    truth, fields = places_by_value(load(write("plain", (cells, plain)))), []
+    for flags in itertools.product((0, 1), repeat=4):
+        west, north, by_column, turning = flags
+        lines = cells[:: 1 if north else -1, :: -1 if west else 1]
+        lines = (lines.T if by_column else lines).copy()
+        lines[1::2] = lines[1::2, :: -1 if turning else 1]
+        ends = corners(truth[lines[0, 0]], truth[11 - lines[0, 0]])
+        fields.append((lines.reshape(SHAPE), grid | dict(zip(FLAGS, flags, strict=True)) | ends))
+    for message in encoded(*fields):
+        (tmp_path / "in").write_bytes(message)
+        found = places_by_value(load(tmp_path / "in", replace=True))
+        np.testing.assert_allclose(found, truth, atol=1e-4)
+
+
+def _reduced(is_turned):
+    import eccodes
+
+    message = eccodes.GRIBMessage(eccodes.codes_grib_new_from_samples("reduced_gg_pl_32_grib2"))
+    lat, lon, lengths = map(message.get_array, ("latitudes", "longitudes", "pl"))
+    if is_turned:
+        lat, lon = -lat, -lon % 360
+        for key, value in corners((lat[0], 0), (lat[-1], lon[lon > 0].min())).items():
+            message.set(key, value, check_values=False)
+        message["scanningMode"] = 0b1101_0000
+    rows = np.split(lat + lon, lengths.cumsum())
+    message.set("bitsPerValue", 24, check_values=False)
+    rows = [row[::-1] if is_turned and at % 2 else row for at, row in enumerate(rows)]
+    message.set_array("values", np.concatenate(rows))
+    return message.get_buffer()
+
+
+@pytest.mark.parametrize("is_turned", [False, True])
+def test_a_reduced_grid_may_be_scanned_in_any_direction(tmp_path, load, is_turned):
+    with workers.processes(1) as pool:
+        (tmp_path / "in").write_bytes(pool.submit(_reduced, is_turned).result())
+    data = load(tmp_path / "in")
+    np.testing.assert_allclose(data.t, data.latitude + data.longitude, atol=1e-2)
+
+
+def test_pressures_keep_their_fractions(write, load):
+    data = load(write("in", *((pa, surface(100, pa)) for pa in (96250, 96200, 1250, 150, 40))))
+    assert data.isobaricInhPa.values.tolist() == [962.5, 962, 12.5, 1.5]
+    assert data.isobaricInPa == 40
+    data = load(write("layer", (1, surface(100, 1250, 96250))), replace=True)
+    assert (data.isobaricLayer, data.isobaricLayer_bottom) == (12.5, 962.5)
+
+
+def test_an_append_in_another_order_keeps_each_variables_level(write, load):
+    kinds = [ALOFT | {"level": 850, "shortName": "t"}, ALOFT | {"level": 250, "shortName": "u"}]
+    for step, own in enumerate([kinds, kinds[::-1]]):
+        file = write(f"f{step}", *((step, keys | {"step": step}) for keys in own))
+        data = load(file, append=True, dim="step")
+    assert (data.isobaricInhPa.values.tolist(), data.isobaricInhPa_2.values.tolist()) == (850, 250)
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs"),
+    [
+        (surface(106, 0, 1), surface(106, 0, 2)),
+        (surface(100, 85000), surface(100, 50000)),
+        (surface(250, 0), surface(251, 0)),
+        [{"productDefinitionTemplateNumber": 1, "number": n} for n in (1, 2)],
+        [LAMBERT | ALOFT | {"level": 5, "shortName": "u", "uvRelativeToGrid": n} for n in (0, 1)],
+    ],
+)
+def test_only_equal_fields_make_a_series(write, load, ours, theirs):
+    files = [write(f"f{n}", (n, k | {"step": n})) for n, k in enumerate([ours, ours, theirs])]
+    for file in files[:2]:
+        load(file, append=True, dim="step")
+    with pytest.raises(ValueError, match="files together"):
+        load(files[2], append=True)
+    assert sum(own.size for own in load(files, replace=True).values() if own.ndim > 1) == 2 * 3 * 12
+
+
+def test_the_frame_of_the_winds_does_not_split_a_temperature(write, load):
+    for n in range(2):
+        file = write(f"f{n}", (n, LAMBERT | {"step": n, "uvRelativeToGrid": n}))
+        data = load(file, append=True, dim="step")
+    assert data.t[:, 0, 0].values.tolist() == [0, 1]
+
+
+def test_sums_keep_their_spans_along_valid_time(write, load):
+    rain = {"productDefinitionTemplateNumber": 8, "shortName": "tp"}
+    for hour in (0, 12):
+        sums = ((1, rain | {"hour": hour, "stepRange": span}) for span in ("0-6", "0-12"))
+        data = load(write(f"f{hour}", *sums), append=True, dim="valid_time")
+    assert data.tp_span.values.tolist() == [6 * 3600, 12 * 3600] * 2

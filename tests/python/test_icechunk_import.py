@@ -40,3 +40,10 @@ def test_repositories_are_joined_and_appended_but_not_with_files(store, name, tm
         upwell.import_files([third, tmp_path / "a.nc"], store, name, append=True)
     group = upwell.import_files(third, store, name, append=True, skip="site")
     xr.testing.assert_identical(xr.load_dataset(group), steps(0, 1, 2).drop_vars("site"))
+
+
+def test_a_repository_among_stores_is_named(store, name, tmp_path):
+    xr.Dataset({"a": 1}).to_zarr(tmp_path / "ocean", consolidated=False)
+    icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path / "ice")))
+    with pytest.raises(ValueError, match=r"Icechunk repository .*ice"):
+        upwell.import_files(tmp_path, store, name)

@@ -133,3 +133,37 @@ def test_tiles_are_not_attached_as_a_strip(tmp_path):
         pytest.raises(ValueError, match="tiles of different ranks; import"),
     ):
         upwell.attach_files(files[:3], cluster, "ocean", dim="x")
+
+
+def test_the_grid_masks_just_the_cells_that_its_tiles_did(store, name, tmp_path):
+    files = write_ranks(tmp_path, data := whole_grid())
+    for file in files:
+        with netCDF4.Dataset(file, "a") as tile:
+            cells = tile["turned"][:]
+            tile["turned"].setncatts({"valid_min": cells.min(), "valid_max": cells.max() - 1})
+            data["turned"] = data.turned.where(data.turned != cells.max())
+    upwell.export_files(upwell.import_files(files, store, name), tmp_path / "whole.nc")
+    with netCDF4.Dataset(tmp_path / "whole.nc") as whole:
+        np.testing.assert_array_equal(whole["turned"][:].filled(np.nan), data.turned)
+
+
+@pytest.mark.parametrize("names", [{}, {"x": "a", "y": "b"}])
+def test_square_tiles_whose_dimensions_were_reordered_keep_their_places(
+    store, name, tmp_path, names
+):
+    data = whole_grid()[["sst"]].isel(y=slice(8), x=slice(8)).drop_vars("x")
+    for file in (files := write_ranks(tmp_path, data, ys=(0, 4, 8), xs=(0, 4, 8))):
+        with netCDF4.Dataset(file, "a") as tile:
+            tile.DOMAIN_size_global = [8, 8]
+            tile.DOMAIN_dimensions_ids = tile.DOMAIN_dimensions_ids[::-1]
+            for pair in names.items():
+                tile.renameDimension(*pair)
+    check(upwell.import_files(files, store, name), data.rename(names))
+
+
+def test_no_halo_is_kept_beside_an_edge_of_land(store, name, tmp_path):
+    files = write_ranks(tmp_path, data := whole_grid(), halo=1, land=range(3))
+    for file in files:
+        with netCDF4.Dataset(file, "a") as tile:
+            tile["sst"][:, 0] = 0
+    check(upwell.import_files(files, store, name), data)

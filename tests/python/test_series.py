@@ -270,3 +270,37 @@ def test_float32_days_are_joined_in_units_that_other_tools_know(load, tmp_path):
     hours = np.float32(np.arange(24) / 24)
     files = [write(tmp_path / f"{n}.nc", hours, f"days since 2027-01-0{n}") for n in (1, 2)]
     assert load(files)["time"].attrs["units"].split()[0] in ("days", "hours", "seconds")
+
+
+def roms(path, seconds, **attrs):
+    data = xr.Dataset({"ocean_time": ("time", seconds, {"units": "second"})}, attrs=attrs)
+    data.to_netcdf(path, unlimited_dims=["time"])
+    return path
+
+
+def test_a_time_without_a_date_labels_the_steps(load, tmp_path):
+    files = [roms(tmp_path / "spinup.nc", [0, 60]), roms(tmp_path / "restart.nc", [120, 180])]
+    assert load(files)["ocean_time"][:].tolist() == [0, 60, 120, 180]
+    with pytest.raises(ValueError, match="overlap"):
+        load(files[1], append=True)
+
+
+def test_the_tiles_of_roms_are_no_steps(load, tmp_path):
+    files = [roms(tmp_path / f"{n}.nc", [n], partition=[n, 2, 1 + 4 * n, 1]) for n in (0, 1)]
+    load(files[0])
+    for given, how in [(files, "replace"), (files[1], "append")]:
+        with pytest.raises(ValueError, match="different ranks of ROMS"):
+            load(given, **{how: True})
+
+
+@pytest.mark.parametrize("key", ["flag_values", "flag_masks"])
+def test_flags_keep_their_meanings(load, tmp_path, key):
+    tables = [([1, 2, 4], "sea land ice"), ([4, 1], "ice sea"), ([1, 2, 4], "sea ice land")]
+    files = [
+        write(tmp_path / f"{n}.nc", [n], v=("i1", [1], {key: codes, "flag_meanings": words}))
+        for n, (codes, words) in enumerate(tables)
+    ]
+    load(files[:2])
+    for given, how in [(files, "replace"), (files[2], "append")]:
+        with pytest.raises(ValueError, match=r"other flags for .'ice', 'land'. in .*2\.nc"):
+            load(given, **{how: True})

@@ -19,6 +19,7 @@ METADATA_FILES = ("zarr.json", ".zgroup", ".zarray")
 GRIB_SIGNATURE = rb"(?!CDF|\x89HDF).*GRIB"  # A bulletin's heading may come first.
 _NETCDF_SUFFIXES = {".nc", ".nc3", ".nc4", ".cdf", ".netcdf"}
 _COMPRESSED_SUFFIXES = {".gz", ".bz2", ".xz", ".zst", ".z"}
+_REPOSITORY_MARKS = "repo", "refs/branch.main/ref.json"
 _SIGNATURES = (*classic.SIGNATURES, b"\x89HDF")
 
 
@@ -36,17 +37,20 @@ def has_metadata(folder: AnyPath) -> bool:
     return any((folder / name).is_file() for name in METADATA_FILES)
 
 
+def _holds_repository(folder: AnyPath) -> bool:
+    return (folder / "snapshots").is_dir() and any(
+        (folder / m).is_file() for m in _REPOSITORY_MARKS
+    )
+
+
 def is_repository(address: str) -> bool:
     """Whether it is one of Icechunk's, of either version of that format."""
-    marks = "repo", "refs/branch.main/ref.json"
     if not address.startswith(BUCKET_SCHEME):
-        return Path(address, "snapshots").is_dir() and any(
-            Path(address, m).is_file() for m in marks
-        )
+        return _holds_repository(Path(address))
     from upwell._files.bucket import Bucket
 
     with (bucket := Bucket(address)).errors():
-        return any(map(bucket.has, marks))
+        return any(map(bucket.has, _REPOSITORY_MARKS))
 
 
 def is_store(path: AnyPath) -> bool:
@@ -72,7 +76,7 @@ def _is_netcdf(file: AnyPath) -> bool:
 
 def _inside(folder: AnyPath) -> list[AnyPath]:
     """The netCDF files and Zarr stores in a directory or, if it has no files, further down."""
-    if has_metadata(folder) or (isinstance(folder, Path) and is_repository(str(folder))):
+    if has_metadata(folder) or _holds_repository(folder):
         return [folder]
     entries: list[AnyPath] = sorted(folder.iterdir(), key=lambda entry: entry.name)
     kinds = [(entry, entry.is_dir()) for entry in entries]
@@ -90,6 +94,9 @@ def _inside(folder: AnyPath) -> list[AnyPath]:
 
 def _sources_in(path: AnyPath) -> list[AnyPath]:
     found = _inside(path) if path.is_dir() else []
+    for entry in found:
+        if entry is not path and entry.is_dir() and not has_metadata(entry):
+            raise ValueError(f"{path} holds the Icechunk repository {entry}; import that by itself")
     # Some writers leave out a Zarr group's own metadata, so a folder of stores is one store.
     return [path] if all(entry.is_dir() for entry in found) else found
 

@@ -3,20 +3,21 @@
 import contextlib
 import itertools
 import os
-from collections.abc import Generator, Iterator
+import re
+from collections.abc import Generator, Iterator, Mapping
 from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from upwell._extras import from_extra
-from upwell._files import workers
+from upwell._files import grib_grids, workers
 
 _MISSING = float(np.finfo(np.float32).max)  # The default, 9999, may be a real value.
-_PLANE_GRIDS = {
-    "albers", "lambert", "lambert_azimuthal_equal_area", "polar_stereographic", "rotated_gg",
-    "rotated_ll",
-}  # fmt: skip
+# On these, the axes of the grid point east and north.
+_UPRIGHT_GRIDS = {"regular_ll", "regular_gg", "reduced_ll", "reduced_gg", "mercator"}
+_OF_A_VECTOR = re.compile(r"\b[uvxy]\b|component|east|north|zonal|meridional|direction|unknown")
+_PRESSURE = 100  # As a type of surface.
 _KEPT_KEYS = ("centre", "paramId", "shortName", "typeOfLevel", "stepType", "uvRelativeToGrid")
 # What tells fields of one parameter apart, besides their members, times and levels.
 _SCALED = (
@@ -45,9 +46,21 @@ class Place(NamedTuple):
     field: int  # A message may hold several.
 
 
+class Kind(NamedTuple):
+    """Fields of one kind make one variable."""
+
+    name: str
+    type_of_level: str
+    type_of_step: str
+    parameter: str
+    variant: str
+    frame: str  # Empty, but for the parts of a vector that follow the axes of a turned grid.
+    surfaces: str  # Their codes, if the type of level has no name.
+
+
 class Field(NamedTuple):
     place: Place
-    kind: tuple[str, ...]  # Its name, type of level, type of step, parameter and variant.
+    kind: Kind
     grid: str  # Fields with the same one have the same points.
     number: int | None  # Of its member.
     time: int  # Seconds from 1970 to the start of its forecast.
@@ -58,11 +71,6 @@ class Field(NamedTuple):
     @property
     def valid_time(self) -> int:
         return self.time + self.step
-
-
-class Grid(NamedTuple):
-    sizes: dict[str, int]
-    coordinates: dict[str, tuple[tuple[str, ...], NDArray[Any]]]
 
 
 def _eccodes() -> Any:
@@ -108,6 +116,40 @@ def _variant(message: Any) -> str:
     return "_".join(f"{key}{value}" for key, value in found if value is not None)
 
 
+def _frame(message: Any) -> str:
+    is_turned = message.get("uvRelativeToGrid") and message["gridType"] not in _UPRIGHT_GRIDS
+    return "gridRelative" if is_turned and _OF_A_VECTOR.search(message["name"].lower()) else ""
+
+
+def frame_of(attrs: Mapping[str, Any]) -> str:
+    """That of a variable which has these `attributes`."""
+    keys = {key.removeprefix("GRIB_"): value for key, value in attrs.items()}
+    return _frame({"gridType": "", "name": str(attrs.get("long_name", "unknown"))} | keys)
+
+
+def _surfaces(message: Any) -> str:
+    if message["typeOfLevel"] != "unknown":
+        return ""
+    keys = "typeOfFirstFixedSurface", "typeOfSecondFixedSurface", "indicatorOfTypeOfLevel"
+    codes = (message.get(key, ktype=int) for key in keys)
+    return "surface" + "_".join(str(code) for code in codes if code not in (None, 255))
+
+
+def _level(message: Any) -> tuple[float, float]:
+    """ecCodes cuts pressures to whole hPa."""
+    top = message.get("level", 0.0, float)
+    ends = [top, message.get("bottomLevel", top, float)]
+    for at, which in enumerate(("First", "Second")):
+        kind, scaled, digits = (
+            message.get(f"{key}Of{which}FixedSurface", ktype=int)
+            for key in ("type", "scaledValue", "scaleFactor")
+        )
+        if kind == _PRESSURE and None not in (scaled, digits):
+            digits += 0 if message["pressureUnits"] == "Pa" else 2
+            ends[at:] = [float(f"{scaled}e{-digits}")] * (2 - at)
+    return ends[0], ends[1]
+
+
 def _field(place: Place, message: Any) -> Field:
     name, parameter = message["cfVarName"], str(message["paramId"])
     if name in ("unknown", "~"):
@@ -117,17 +159,17 @@ def _field(place: Place, message: Any) -> Field:
     date = "{:04}-{:02}-{:02}T{:02}:{:02}:{:02}".format(
         *(message.get(key, 0, int) for key in ("year", "month", "day", "hour", "minute", "second"))
     )
-    level = message.get("level", 0.0, float)
+    types = message["typeOfLevel"], message["stepType"]
     message.set("stepUnits", "s", check_values=False)
     return Field(
         place,
-        (name, message["typeOfLevel"], message["stepType"], parameter, _variant(message)),
+        Kind(name, *types, parameter, _variant(message), _frame(message), _surfaces(message)),
         message["md5GridSection"],
         message.get("number", ktype=int),
         int(np.datetime64(date, "s").astype(int)),
         message.get("endStep", ktype=int),
         message.get("startStep", ktype=int),
-        (level, message.get("bottomLevel", level, float)),
+        _level(message),
     )
 
 
@@ -166,6 +208,7 @@ def attributes(place: Place) -> tuple[dict[str, Any], dict[str, Any]]:
         names |= {f"GRIB_{key}": key for key in [*_KEPT_KEYS, *message.keys("geography")]}
         attrs = {name: message.get(key) for name, key in names.items() if key != "bitmap"}
         attrs["GRIB_variant"] = _variant(message) or None
+        attrs["GRIB_surfaces"] = _surfaces(message) or None
         kind, units = message["typeOfLevel"], message.get("unitsOfFirstFixedSurface")
         level = {"long_name": kind, "units": "hPa" if kind == "isobaricInhPa" else units}
     known = (
@@ -175,38 +218,15 @@ def attributes(place: Place) -> tuple[dict[str, Any], dict[str, Any]]:
     return next(known), next(known)
 
 
-def _laid_out(message: Any, points: NDArray[Any]) -> NDArray[Any]:
-    """In rows and columns, if the grid has them."""
-    if message["gridType"] not in {"regular_ll", "regular_gg", *_PLANE_GRIDS}:
-        return points
-    is_by_column = message.get("jPointsAreConsecutive")
-    lines = points.reshape(message["Nx" if is_by_column else "Ny"], -1)
-    return lines.T if is_by_column else lines
-
-
-def grid_of(place: Place) -> Grid:
+def grid_of(place: Place) -> grib_grids.Grid:
     with _at(place) as message:
-        lat, lon = (
-            _laid_out(message, message.get_array(key)) for key in ("latitudes", "longitudes")
-        )
-        if message["gridType"].startswith("regular_"):
-            axes = {"latitude": lat[:, 0], "longitude": lon[0]}
-            return Grid(
-                {d: len(a) for d, a in axes.items()}, {d: ((d,), a) for d, a in axes.items()}
-            )
-    dims = ("y", "x") if lat.ndim == 2 else ("values",)
-    return Grid(
-        dict(zip(dims, lat.shape, strict=True)), {"latitude": (dims, lat), "longitude": (dims, lon)}
-    )
+        return grib_grids.grid_of(message)
 
 
 def values(place: Place) -> NDArray[np.float32]:
     """With NaN for the missing ones."""
     with _at(place) as message:
         message["missingValue"] = _MISSING
-        cells = _laid_out(message, message.get_array("values").astype(np.float32))
-        if cells.ndim == 2 and message.get("alternativeRowScanning"):
-            lines = cells.T if message.get("jPointsAreConsecutive") else cells
-            lines[1::2] = lines[1::2, ::-1]
+        cells = grib_grids.laid_out(message, message.get_array("values").astype(np.float32))
     cells[cells == _MISSING] = np.nan
     return cells

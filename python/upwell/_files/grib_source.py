@@ -1,6 +1,7 @@
 """Sorts the fields of GRIB files into one dataset, with the names and dimensions of cfgrib."""
 
 import itertools
+import re
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import Executor
@@ -10,11 +11,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from upwell import _attributes
+from upwell._array import Array
 from upwell._blocks import Box, shape_of_box
-from upwell._catalog import Contents
 from upwell._files import grib_messages
-from upwell._files.grib_messages import Field, Grid, Place
+from upwell._files.grib_grids import Grid
+from upwell._files.grib_messages import Field, Kind, Place
 from upwell._files.source import Cells, Part, Source
 from upwell._schema import GroupSchema, Variable
 
@@ -25,6 +26,8 @@ _ATTRS = {
     "step": {"standard_name": "forecast_period", "units": "seconds", "dtype": "timedelta64[s]"},
     "valid_time": {"standard_name": "time", **_DATES},
 }
+
+Stored = Mapping[str, Array]  # The arrays of the dataset to append to, if any.
 
 
 @dataclass(frozen=True)
@@ -45,8 +48,8 @@ class _Stack:
 
 def _by_name(fields: Sequence[Field]) -> dict[str, list[Field]]:
     """Kinds that share a name get, after it, whatever tells them apart."""
-    names = {field.kind: field.kind[0] for field in fields}
-    for part in (1, 2, 3, 4):
+    names = {field.kind: field.kind.name for field in fields}
+    for part in range(1, len(Kind._fields)):
         counts = Counter(name for name, _ in {(name, kind[part]) for kind, name in names.items()})
         for kind, name in names.items():
             if counts[name] > 1 and kind[part] not in ("instant", ""):
@@ -82,13 +85,39 @@ def _are_equal(first: Place, second: Place) -> bool:
     return np.array_equal(grib_messages.values(first), grib_messages.values(second), equal_nan=True)
 
 
+def _columns(labels: list[Any]) -> NDArray[Any]:
+    """Levels have two: their tops and their bottoms."""
+    return np.reshape(labels, (len(labels), -1)).T
+
+
+def _misfit(stored: Array, what: str, file: str, old: object) -> ValueError:
+    return ValueError(
+        f"{stored.name!r} has the {what} in {file}, but is stored with {old}; import the old and "
+        "new files together, with --replace"
+    )
+
+
+def _check_same_kind(new: Mapping[str, Any], file: str, stored: Array) -> None:
+    """A name tells kinds apart only within one import."""
+    if "GRIB_stepType" not in (old := dict(stored.attrs)):
+        return
+    keys = ["GRIB_typeOfLevel", "GRIB_stepType", "GRIB_variant"]
+    keys += sorted(old.keys() & {"GRIB_paramId", "GRIB_surfaces"})
+    if grib_messages.frame_of(old) != grib_messages.frame_of(new):
+        keys.append("GRIB_uvRelativeToGrid")
+    for key in keys:
+        if new.get(key) != old.get(key):
+            raise _misfit(stored, f"{key} {new.get(key)}", file, old.get(key))
+
+
 class _Builder:
     """All variables share their times, so that they form one run."""
 
     def __init__(
-        self, pool: Executor, fields: Sequence[Field], grid: Grid, dim: str | None
+        self, pool: Executor, fields: Sequence[Field], grid: Grid, dim: str | None, stored: Stored
     ) -> None:
         self._pool, self._grid, self._kept = pool, grid, dim
+        self._stored = stored
         self._axes: dict[tuple[Any, ...], str] = {}
         self.source = Source(fields[0].place.file)
         self.source.schema.groups[""] = GroupSchema({"Conventions": "CF-1.7"})
@@ -108,15 +137,35 @@ class _Builder:
             [Part(cells.__getitem__, self.source.file, name, held=True)]
         )
 
-    def _axis(self, stem: str, labels: list[Any], attrs: Any) -> tuple[str, list[str]]:
+    def _may_hold(self, name: str) -> bool:
+        """A dataset from an earlier release lacks some labels, and an append adds no array."""
+        return not self._stored or name in self._stored
+
+    def _stored_axis(self, variable: str, stem: str, labels: list[Any]) -> str:
+        """The coordinate that the stored variable has for these members or levels, if any."""
+        listed = self._stored[variable].attrs.get("coordinates") if variable in self._stored else ""
+        for name in (self._stored.keys() & str(listed).split()) - {self._kept}:
+            if re.fullmatch(rf"{re.escape(stem)}(_\d+)?", name):
+                for key, own in zip((name, f"{name}_bottom"), _columns(labels), strict=False):
+                    old = np.ravel(self._stored[key][...] if key in self._stored else own)
+                    if {*old} != {*own}:
+                        what, file = f"{key} {own.tolist()}", self.source.file
+                        raise _misfit(self._stored[variable], what, file, old.tolist())
+                return name
+        return ""
+
+    def _axis(
+        self, stem: str, labels: list[Any], attrs: Any, name: str = ""
+    ) -> tuple[str, list[str]]:
         """The coordinate that has those labels, and its dimensions. One label needs none."""
         count = sum(other == stem for other, *_ in self._axes)
-        name = self._axes.setdefault((stem, *labels), f"{stem}_{count + 1}" if count else stem)
+        name = name or self._axes.get((stem, *labels), f"{stem}_{count + 1}" if count else stem)
+        self._axes[stem, *labels] = name
         dims = [name] if len(labels) > 1 or name == self._kept else []
-        own, *bottoms = np.reshape(labels, (len(labels), -1)).T
-        self._hold(name, dims, own.reshape([-1] * len(dims)), attrs)
-        if len(set(own)) < len(own):
-            self._hold(f"{name}_bottom", dims, bottoms[0], attrs)
+        columns = [own.reshape([-1] * len(dims)) for own in _columns(labels)]
+        self._hold(name, dims, columns[0], attrs)
+        if (columns[0] != columns[-1]).any() and self._may_hold(f"{name}_bottom"):
+            self._hold(f"{name}_bottom", dims, columns[-1], attrs)
         return name, dims
 
     def add(self, name: str, fields: list[Field], attrs: dict[str, Any], of_level: Any) -> None:
@@ -134,15 +183,17 @@ class _Builder:
         for key, own in labels.items():
             if own:
                 stem = fields[0].kind[1] if key == "level" else key
-                coordinate, dims = self._axis(stem, own, _ATTRS.get(key, of_level))
+                known = "" if key in self._times else self._stored_axis(name, stem, own)
+                coordinate, dims = self._axis(stem, own, _ATTRS.get(key, of_level), known)
                 coordinates.add(coordinate)
                 if dims:
                     sizes[coordinate], indices[key] = len(own), {v: at for at, v in enumerate(own)}
         places: dict[tuple[int, ...], Place] = {}
-        starts = np.full([*sizes.values()], np.nan)
+        starts, spans = (np.full([*sizes.values()], np.nan) for _ in range(2))
         for field in fields:
             index = tuple(own[getattr(field, key)] for key, own in indices.items())
             first, starts[index] = places.setdefault(index, field.place), field.start
+            spans[index] = field.step - field.start
             if (
                 first != field.place
                 and not self._pool.submit(_are_equal, first, field.place).result()
@@ -155,6 +206,10 @@ class _Builder:
             meaning = {"long_name": f"step at which the span of {name} begins", "units": "s"}
             self._hold(f"{name}_start", [*sizes], starts, meaning)
             coordinates.add(f"{name}_start")
+            if self._kept == "valid_time" and self._may_hold(f"{name}_span"):
+                meaning = {"long_name": f"length of the span of {name}", "units": "s"}
+                self._hold(f"{name}_span", [*sizes], spans, meaning)
+                coordinates.add(f"{name}_span")
         stack, chunks = _Stack(places, len(sizes)), (*[1] * len(sizes), *self._grid.sizes.values())
         sizes |= self._grid.sizes
         attrs = attrs | {"coordinates": " ".join(sorted(coordinates))}
@@ -164,7 +219,9 @@ class _Builder:
         self.source.cells[name] = Cells([Part(stack, "the GRIB files", name)])
 
 
-def scan(pool: Executor, files: Sequence[str], skip: Collection[str], dim: str | None) -> Source:
+def scan(
+    pool: Executor, files: Sequence[str], skip: Collection[str], dim: str | None, stored: Stored
+) -> Source:
     """`dim` is that of the steps. It stays a dimension even if it has one label."""
     if dim not in (None, *_ATTRS):
         raise ValueError(f"GRIB files are joined along one of {[*_ATTRS]}, not {dim!r}")
@@ -173,22 +230,10 @@ def scan(pool: Executor, files: Sequence[str], skip: Collection[str], dim: str |
     if not variables:
         raise ValueError(f"{files[0]} has no fields to import")
     fields = [*itertools.chain(*variables.values())]
-    builder = _Builder(pool, fields, _only_grid(pool, variables), dim)
+    builder = _Builder(pool, fields, _only_grid(pool, variables), dim, stored)
     described = pool.map(grib_messages.attributes, [own[0].place for own in variables.values()])
     for (name, own), attrs in zip(variables.items(), described, strict=True):
+        if name in stored:
+            _check_same_kind(attrs[0], own[0].place.file, stored[name])
         builder.add(name, own, *attrs)
     return builder.source
-
-
-def check_same_kinds(source: Source, stored: Contents) -> None:
-    """A name tells kinds apart only within one import."""
-    for name in stored.arrays.keys() & source.cells.keys():
-        old = _attributes.decode(stored.arrays[name].spec.attributes)
-        for key in (
-            ("GRIB_typeOfLevel", "GRIB_stepType", "GRIB_variant") if "GRIB_stepType" in old else ()
-        ):
-            if (new := source.schema.variables[name].attrs.get(key)) != old.get(key):
-                raise ValueError(
-                    f"{name!r} has the {key} {new} in {source.file}, but {old.get(key)} in "
-                    f"{stored.name!r}; import the old and new files together, with --replace"
-                )

@@ -26,6 +26,7 @@ from upwell._files.source import Cells, Source
 from upwell._files.workers import processes
 from upwell._interrupts import threads
 from upwell._schema import MAX_ALIGNED_BYTES, aligned_block, array_specs, group_attributes
+from upwell._session import Session
 from upwell._staging import Staging
 
 if TYPE_CHECKING:
@@ -74,17 +75,17 @@ def _scan_all(
     dim: str | None,
     append: bool,
     stored: Contents | None,
+    session: Session,
 ) -> list[Source]:
     """`stored` is the dataset to append to, if it exists."""
     if not _are_all(files, "GRIB", lambda file: is_grib(Path(file))):
         return ranks.assembled(pool, list(pool.map(_scan, files, itertools.repeat(skip))))
-    source = grib_source.scan(pool, files, skip, dim or (stored.steps_dim() if stored else None))
+    dim = dim or (stored.steps_dim() if stored else None)
+    source = grib_source.scan(pool, files, skip, dim, stored.open(session) if stored else {})
     if append and not source.schema.unlimited:
         raise ValueError(
             f"{files[0]} has one time, so say what grows: --dim step, time or valid_time"
         )
-    if stored:
-        grib_source.check_same_kinds(source, stored)
     return [source]
 
 
@@ -166,7 +167,7 @@ def import_files(
     with (threads if commits else processes)(workers) as pool:  # Icechunk does not survive a fork.
         stored = None if staging else Contents.fetch(session, name)
         scanned = [own.scan(skip) for own in commits]
-        scanned = scanned or _scan_all(pool, files, skip, dim, append, stored)
+        scanned = scanned or _scan_all(pool, files, skip, dim, append, stored, session)
         if staging is None:
             with progress_bar(name, None, progress) as bar:
                 steps = appending.Append(session, name, pool, 2 * workers, check_files, bar.update)

@@ -1,5 +1,7 @@
 """Puts together the files that NEMO writes for single ranks, by their `DOMAIN_*` attributes."""
 
+import functools
+import re
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
@@ -11,6 +13,7 @@ from numpy.typing import NDArray
 from upwell import _native
 from upwell._blocks import Box, shape_of_box
 from upwell._files import series
+from upwell._files.packing import LIMITS, Mask
 from upwell._files.source import Cells, Part, Source
 from upwell._fills import MARKER_KEYS, fill_of
 from upwell._schema import GroupSchema, Variable
@@ -19,6 +22,7 @@ from upwell._spec import equal_cells, make_spec
 _FIRST = "DOMAIN_position_first"
 _PLACING = ("dimensions_ids", "size_global", "size_local", "position_first")
 _OF_ONE_RANK = ("ibegin", "jbegin", "ni", "nj")  # XIOS adds these.
+_AXES = [re.compile(rf"({own})(_.*)?", re.I) for own in ("x|lon|longitude", "y|lat|latitude")]
 _CODING = (*sorted(MARKER_KEYS), "scale_factor", "add_offset", "_Unsigned", "units", "calendar")
 
 
@@ -32,14 +36,51 @@ def _attrs(file: Source) -> Mapping[str, Any]:
     return root.attrs if (root := file.schema.groups.get("")) else {}
 
 
+def _check_one_partition(files: Sequence[Source], stored: Mapping[str, Any]) -> None:
+    """ROMS marks the tiles of its ranks so. They must not pass for steps."""
+    owners = {"the dataset": stored} | {file.file: _attrs(file) for file in files}
+    tiles = {(*np.ravel(own["partition"]),): n for n, own in owners.items() if "partition" in own}
+    if len(names := [name for tile, name in tiles.items() if len(tile) == 4]) > 1:
+        raise ValueError(
+            f"{names[0]} and {names[1]} are tiles of different ranks of ROMS; put them together "
+            "with its ncjoin first"
+        )
+
+
 def check_one_rank(files: Sequence[Source], stored: Mapping[str, Any]) -> None:
     """For files that are joined as they are, to a dataset that has the attributes `stored`."""
+    _check_one_partition(files, stored)
     places = {_place(stored): "the dataset"} | {_place(_attrs(f)): f.file for f in files}
     if len(names := [name for place, name in places.items() if place]) > 1:
         raise ValueError(
             f"{names[0]} and {names[1]} are tiles of different ranks; import the files of all "
             "ranks together"
         )
+
+
+def _placed_dims(file: Source, lengths: Mapping[str, int]) -> Sequence[str]:
+    """Those that the attributes list, which are x and y. Tools such as NCO put the dimensions in
+    another order and keep their old numbers, so those are the last thing to go by."""
+    numbers, sizes = (
+        np.ravel(_attrs(file)[f"DOMAIN_{key}"]) for key in ("dimensions_ids", "size_local")
+    )
+    order = dict(enumerate(lengths, 1))
+    numbered = tuple(order[int(number)] for number in numbers)
+    named = [[dim for dim in lengths if axis.fullmatch(dim)] for axis in _AXES]
+    if len(numbered) != 2:
+        return numbered
+    if all(len(own) == 1 for own in named):
+        return [own[0] for own in named]
+    variables = file.schema.variables
+    bounds = {str(variable.attrs.get("bounds")) for variable in variables.values()}
+    last = {
+        (str(own.dims[-1]), str(own.dims[-2]))
+        for path, own in variables.items()
+        if path not in bounds and own.shape[:-3:-1] == (*sizes,)
+    }
+    if len(last) > 1 and numbered not in last:
+        raise ValueError(f"its x and y may be any of {sorted(last)}")
+    return last.pop() if len(last) == 1 else numbered
 
 
 @dataclass(frozen=True)
@@ -54,13 +95,14 @@ class _Tile:
     @classmethod
     def of(cls, file: Source) -> "_Tile":
         attrs, tile = _attrs(file), cls(file, {}, {}, {})
-        dims = dict(enumerate(file.schema.groups[""].notes.get("dimensions", []), 1))
+        lengths = {dim: n for dim, n, _ in file.schema.groups[""].notes.get("dimensions", [])}
         try:
             placing = [np.ravel(attrs[f"DOMAIN_{key}"]) for key in _PLACING]
             halos = [attrs.get(f"DOMAIN_halo_size_{end}", 0) for end in ("start", "end")]
             rows = np.stack(np.broadcast_arrays(*placing, *halos), 1).astype(int).tolist()
-            for number, size, own, first, before, after in rows:
-                (dim, length, _), start, stop = dims[number], first - 1, first - 1 + own
+            dims = _placed_dims(file, lengths)
+            for dim, (_, size, own, first, before, after) in zip(dims, rows, strict=True):
+                length, start, stop = lengths[dim], first - 1, first - 1 + own
                 inside = range(start + before, stop - after)
                 if length != own or not 0 <= start <= inside.start < inside.stop <= stop <= size:
                     raise ValueError(f"they do not fit its dimension {dim!r}")
@@ -127,12 +169,13 @@ def _check_layout(tiles: Sequence[_Tile]) -> None:
 
 def _take_rim(tiles: Sequence[_Tile]) -> None:
     """A halo that runs round the whole grid is part of it, and no other rank has its cells."""
-    for dim in tiles[0].sizes:
+    for dim, size in tiles[0].sizes.items():
         low, high = min(t.inside[dim].start for t in tiles), max(t.inside[dim].stop for t in tiles)
         for tile in tiles:
             inside, held = tile.inside[dim], tile.held[dim]
-            start = held.start if inside.start == low else inside.start
-            tile.inside[dim] = range(start, held.stop if inside.stop == high else inside.stop)
+            start = 0 if (inside.start, held.start) == (low, 0) else inside.start
+            stop = size if (inside.stop, held.stop) == (high, size) else inside.stop
+            tile.inside[dim] = range(start, stop)
 
 
 def _outline(variable: Variable, tile: _Tile) -> str:
@@ -141,21 +184,54 @@ def _outline(variable: Variable, tile: _Tile) -> str:
     return repr((variable.dims, shape, variable.dtype, [*map(variable.attrs.get, _CODING)]))
 
 
+def _widest_ranges(variables: Sequence[Variable]) -> dict[str, Any]:
+    """The first one's attributes, with ranges that hold all. NEMO gives each tile its own."""
+    attrs = dict(variables[0].attrs)
+    for key in attrs.keys() & {*LIMITS, "actual_range"}:
+        given = [np.ravel(variable.attrs.get(key, "")) for variable in variables]
+        if all(np.array_equal(own, given[0]) for own in given):
+            continue
+        if any(own.dtype.kind not in "iuf" for own in given):
+            del attrs[key]
+            continue
+        ends = np.concatenate(given)
+        counts = Mask.of(attrs, None, ends.dtype).counts
+        ends = ends[np.argsort(ends.view(counts))[[0, -1]]]
+        attrs[key] = {"valid_min": ends[0], "valid_max": ends[1]}.get(key, ends)
+    return attrs
+
+
+def _read_masked(part: Part, own: Mask, whole: Mask, box: Box) -> NDArray[Any]:
+    """Cells that only the tile's own range marked as missing stay so."""
+    cells = part.read(box)
+    mark = next(iter(whole.missing), None) if cells.dtype.kind != "f" else np.nan
+    if not (is_lost := own.apply(cells) & ~whole.apply(cells)).any():
+        return cells
+    if mark is None:
+        raise ValueError("it has cells outside its valid range, and no _FillValue for them")
+    return np.where(is_lost, np.array(mark, whole.counts).view(cells.dtype), cells)
+
+
 def _whole_variable(tiles: Sequence[_Tile], path: str) -> tuple[Variable, Cells]:
     first = tiles[0].source
     variable, parts = first.schema.variables[path], []
     lengths = [(str(dim), n) for dim, n in zip(variable.dims, variable.shape, strict=True)]
+    attrs = _widest_ranges([tile.source.schema.variables[path] for tile in tiles])
     for tile in tiles:
         if _outline(tile.source.schema.variables[path], tile) != _outline(variable, tiles[0]):
             raise _misfit(first, tile.source, f"{path!r} has another shape, type or coding")
         origin = tuple(tile.held.get(dim, range(n)).start for dim, n in lengths)
         inside = tuple(tile.inside.get(dim, range(n)) for dim, n in lengths)
-        parts.append((tile.source.cells[path].parts[0], origin, inside))
+        part, given = tile.source.cells[path].parts[0], tile.source.schema.variables[path].attrs
+        own, whole = (Mask.of(said, part.default_fill, variable.dtype) for said in (given, attrs))
+        if (own.low, own.high) != (whole.low, whole.high):
+            part = part.but(reader=functools.partial(_read_masked, part, own, whole))
+        parts.append((part, origin, inside))
     spec = make_spec("array", 1, variable.dtype, attrs=variable.attrs, notes=variable.notes)
     fill = np.array(fill_of(_native.complete_spec(spec)), spec.dtype)
     shape = tuple(tiles[0].sizes.get(dim, n) for dim, n in lengths)
     part = parts[0][0].but(reader=_Mosaic(parts, fill))
-    return replace(variable, shape=shape, source_chunks=None), Cells([part])
+    return replace(variable, shape=shape, attrs=attrs, source_chunks=None), Cells([part])
 
 
 def _whole(pool: Executor, files: Sequence[Source]) -> Source:
@@ -186,6 +262,7 @@ def _moment(file: Source) -> str:
 
 def assembled(pool: Executor, files: Sequence[Source]) -> list[Source]:
     """The files, with each set of tiles as one. Those of only one rank stay as they are."""
+    _check_one_partition(files, {})
     if len({_place(_attrs(file)) for file in files} - {()}) < 2:
         return list(files)
     result = [file for file in files if not _place(_attrs(file))]

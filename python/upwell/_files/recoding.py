@@ -370,6 +370,35 @@ def _check_mapping(files: Sequence[Source], path: str, shares: Sequence[Share]) 
                 _require_same(path, key, [shares[0], share], [str(ours), str(theirs)])
 
 
+def _flags(attrs: dict[str, Any]) -> set[tuple[Any, ...]]:
+    """Each meaning, with its value and its mask. Some writers give the numbers as text."""
+    columns = (
+        " ".join(map(str, np.ravel(attrs.get(f"flag_{key}", [])))).replace(",", " ").split()
+        for key in ("meanings", "values", "masks")
+    )
+    rows = itertools.zip_longest(*columns, fillvalue="")
+    return {
+        (word.lower(), value.removesuffix(".0") if value or mask else at, mask)
+        for at, (word, value, mask) in enumerate(rows)
+        if word
+    }
+
+
+def _check_meanings(path: str, shares: Sequence[Share]) -> None:
+    """The first file's attributes must give the cells of all others their own meanings."""
+    flagged = [share for share in shares if "flag_meanings" in share.variable.attrs]
+    flags = [_flags(share.variable.attrs) for share in flagged]
+    for share, own in zip(flagged, flags, strict=True):
+        if others := sorted(word for word, *_ in own - flags[0]):
+            raise ValueError(
+                f"{path!r} has other flags for {others} in {share.file} than in {flagged[0].file}; "
+                f"import them apart, or leave it out with --skip {path}"
+            )
+    upright = [share for share in shares if "positive" in share.variable.attrs]
+    ways = [str(share.variable.attrs["positive"]).lower() for share in upright]
+    _require_same(path, "positive direction", upright, ways)
+
+
 def _coded(share: Share, file: Source, path: str) -> Share:
     return replace(share, variable=replace(share.variable, attrs=coding(file, path)))
 
@@ -392,6 +421,7 @@ def unify(pool: Executor, files: Sequence[Source], path: str, dim: str | None) -
         if all(share.cells is file.cells[path] for share, file in pairs):
             return given
     _check_mapping(files, path, given)
+    _check_meanings(path, given)
     dims = (widened := _with_one_width(given, dim))[0].variable.dims
     given = [_transposed(share, dims) for share in widened]
     _require_same(path, "dimensions", given, [share.variable.dims for share in given])

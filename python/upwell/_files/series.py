@@ -20,6 +20,7 @@ from upwell._schema import Variable
 _TEXT_DATE = re.compile(r"\d{4}[-/]?(0[1-9]|1[0-2])[-/]?[0-3]\d[-_ T:.\d]*Z?")
 _SHORT_FIELD = re.compile(r"(?<![\d.])(\d\d){0,2}\d(?!\d)")  # It lacks its leading zero.
 _TIME_NAME = re.compile(r"(valid_?)?(date|time|date_?time|timestamp)s?", re.IGNORECASE)
+_CLOCK_NAME = re.compile(r"((ocean|scrum|model|sim|simulation|elapsed|valid)_?)?times?", re.I)
 _DATE_DIGITS = 23  # Down to nanoseconds.
 
 
@@ -46,6 +47,20 @@ def _clocks(source: Source, dims: tuple[str, ...]) -> list[str]:
     """The times that have just these dimensions."""
     variables = source.schema.variables
     return [p for p, v in variables.items() if v.dims == dims and _is_time(source, p)]
+
+
+def _counters(source: Source, dim: str) -> list[str]:
+    """The times along `dim` that name no date to count from, such as ROMS's `ocean_time`."""
+    return [
+        path
+        for path, v in source.schema.variables.items()
+        if v.dims == (dim,) and v.dtype.kind in "iufm"
+        for name, title in [(path.rpartition("/")[2], str(v.attrs.get("long_name")).lower())]
+        if _CLOCK_NAME.fullmatch(name)
+        or str(v.attrs.get("axis")) == "T"
+        or str(v.attrs.get("standard_name")) == "time"
+        or ("time" in name.lower() and re.search(r"time since (\d|init|start)", title))
+    ]
 
 
 def series_dim(pool: Executor, files: Sequence[Source]) -> str:
@@ -139,13 +154,15 @@ def _by_labels(pool: Executor, files: Sequence[Source], dim: str) -> list[Source
     ]
     overlap = None
     # Other times come before labels that are no times, since NEMO's are all zero.
-    for path in [*_clocks(files[0], (dim,)), *own] or texts:
+    for path in [*_clocks(files[0], (dim,)), *own] or [*texts, *_counters(files[0], dim)]:
         labels = _labels(pool, files, path, dim)
         try:
             if path not in texts or any(labels):
                 return _in_turn(path, labels, files)
         except ValueError as error:
             overlap = overlap or error
+        if overlap and path in texts[-1:]:
+            break
     if overlap:
         raise overlap
     return None

@@ -144,7 +144,7 @@ class Mirror:
                 time.sleep(retry_pause_s := min(2 * retry_pause_s, LONGEST_RETRY_PAUSE_S))
 
 
-def _opened(target: str | os.PathLike[str]) -> Place:
+def opened(target: str | os.PathLike[str]) -> Place:
     if str(target).startswith(BUCKET_SCHEME):
         from upwell._files.bucket import Bucket
 
@@ -174,7 +174,7 @@ def mirror_files(
         raise TypeError(f"only a group can be mirrored, not {source!r}; export an array")
     if source._session.snapshot is not None or source._session.endpoint.viewer:
         raise ValueError("a snapshot or an archive never changes; export it")
-    mirror = Mirror(source, _opened(target), icechunk, unpublished, workers)
+    mirror = Mirror(source, opened(target), icechunk, unpublished, workers)
     try:
         for name in mirror.update(recheck).showing.idle:
             _log.warning(
