@@ -1,6 +1,7 @@
 #include "node/writeback/light_points.h"
 
 #include "base/scope.h"
+#include "log/history_edits.h"
 #include "log/moments.h"
 #include "node/archive/archive_names.h"
 #include "node/archive/recovery_points.h"
@@ -27,15 +28,15 @@ std::map<std::string, Version> EndedMoments(const LogState& point, const LogStat
 // A history with a gap would answer some times wrongly, so a subject's older moments go too.
 Status ForgetEndedMoments(LogState& point, const LogState& later) {
   Catalog catalog = *point.catalog;
-  HistorySettings settings = point.history.settings;
+  HistoryState history = point.history;
   for (const auto& [subject, version] : EndedMoments(point, later)) {
     pb::HistoryEdit edit;
     edit.set_name(subject);
     edit.set_forget_through(Raw(version));
-    UPWELL_TRY(EditHistory(point, edit, catalog, settings));
+    UPWELL_TRY(EditHistory(point, Rights::ToAdminister(), edit, catalog, history));
   }
   point.catalog = std::make_shared<const Catalog>(std::move(catalog));
-  point.history.settings = std::move(settings);
+  point.history = std::move(history);
   return {};
 }
 
