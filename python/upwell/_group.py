@@ -88,7 +88,10 @@ class Namespace:
             if session.snapshot is not None:
                 raise ValueError("a snapshot has no history; give at= to a live handle, alone")
             if (moment := find_moment(session, path, at)) is None:
-                return self.open(name).snapshot()
+                present = self.open(name).snapshot()
+                # Something may have been overwritten between the search and the snapshot.
+                if (moment := find_moment(session, path, at)) is None:
+                    return present
             session = replace(session, snapshot=session.client.open_moment(moment))
         session = replace(session, read_only=session.read_only or read_only, temporary=False)
         try:

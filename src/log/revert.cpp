@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/limits.h"
 #include "base/status.h"
 #include "grid/labels.h"
 #include "log/breadth.h"
@@ -10,7 +11,7 @@
 #include "log/cover.h"
 #include "log/cycles.h"
 #include "log/encoding.h"
-#include "log/moments.h"
+#include "log/moment_book.h"
 #include "log/references.h"
 #include "log/runs.h"
 #include "log/step_rules.h"
@@ -20,13 +21,16 @@
 namespace upwell {
 namespace {
 
+Status CannotBeUndone(const std::string& name) {
+  return Error(Code::kInvalidArgument,
+               "'{}' keeps no history, so this could not be undone; have it keep one first", name);
+}
+
 class Reverter {
  public:
   Reverter(CatalogDraft& draft, const Rights& rights, const std::string& name,
            const SnapshotEntry& moment)
-      : draft_(draft), rights_(rights), name_(name), moment_(moment) {}
-
-  Result<Reverted> Run() && {
+      : draft_(draft), rights_(rights), name_(name), moment_(moment) {
     present_.ForEachBelow(name_, &moment_, std::nullopt, [this](const NamedEntry& entry) {
       if (entry.group) groups_[entry.name] = entry.group;
       if (entry.group) group_ids_.insert(GroupIdIn(*entry.group));
@@ -34,12 +38,16 @@ class Reverter {
         arrays_[entry.array->id()] = entry.array;
       return true;
     });
+  }
+
+  Result<Reverted> Run() && {
     if (groups_.empty() && arrays_.empty() && !present_.Has(name_))
       return NoSuch("array or group", name_);
-    if (const std::string bare = WithoutHistorySince(state_, moment_, name_); !bare.empty()) {
-      return Error(Code::kInvalidArgument,
-                   "'{}' keeps no history, so this could not be undone; have it keep one first",
-                   bare);
+    if (const std::string bare = WithoutHistorySince(state_, moment_, name_); !bare.empty())
+      return CannotBeUndone(bare);
+    if (state_.level >= Level::kRelease06) {
+      UPWELL_TRY(CheckLastNames());
+      UPWELL_TRY(GiveBackTaken());
     }
     UPWELL_TRY(TakeOutRenamed());
     TakeOutNewer();
@@ -49,6 +57,7 @@ class Reverter {
     if (!ParentOf(name_).empty() || !moment_.moment->left_out().empty())
       UPWELL_TRY(FitInWithOthers());
     UPWELL_TRY(SpareRevertedCycles(draft_, name_));
+    std::ranges::copy(given_back_, std::back_inserter(reverted_.arrays));
     return std::move(reverted_);
   }
 
@@ -62,6 +71,84 @@ class Reverter {
     return !written.added.empty() || !written.changed.empty();
   }
 
+  bool Had(std::uint64_t id) const {
+    return group_ids_.contains(id) || arrays_.contains(ArrayId{id});
+  }
+
+  // By id, the present or last names of all that the moment had.
+  std::map<std::uint64_t, std::string> LastNames() const {
+    std::map<std::uint64_t, std::string> names;
+    for (const auto& [name, group] : groups_)
+      names[GroupIdIn(*group)] = present_.LatestName(GroupIdIn(*group), name);
+    for (const auto& [id, array] : arrays_)
+      names[Raw(id)] = present_.LatestName(Raw(id), array->spec.name);
+    return names;
+  }
+
+  // What was deleted under another name still belongs to whoever may write that.
+  Status CheckLastNames() const {
+    for (const auto& [id, name] : LastNames()) UPWELL_TRY(rights_.CheckWriteFound(name));
+    return {};
+  }
+
+  // What reverts have since taken from other names goes back there, as it then was.
+  Status GiveBackTaken() {
+    if (gives_back_) return {};
+    std::map<std::uint64_t, std::string> newer;
+    present_.ForEachBelow(name_, nullptr, std::nullopt, [&](const NamedEntry& entry) {
+      const std::uint64_t id = entry.array ? Raw(entry.array->id()) : GroupIdIn(*entry.group);
+      if (!Had(id) && IsCovered(entry.name)) newer[id] = entry.name;
+      return true;
+    });
+    for (MomentPtr later = MomentBefore(present_, moment_.subject, kLatest);
+         later && later->version >= moment_.version;
+         later = MomentBefore(present_, moment_.subject, later->version)) {
+      for (const pb::Deed& deed : later->moment->deeds()) {
+        for (const pb::Deed::Taken& taken : deed.taken()) {
+          if (newer.contains(taken.id()) && !LivesOutside(taken.id()) && !IsCovered(taken.from()))
+            UPWELL_TRY(GiveBack(newer.at(taken.id()), taken.from(), later->version));
+        }
+      }
+    }
+    for (const auto& [id, name] : newer) {
+      if (!draft_.now().Has(name) && !LivesOutside(id)) draft_.NoteDeleted(id, name);
+    }
+    return {};
+  }
+
+  bool LivesOutside(std::uint64_t id) const {
+    const Catalog& catalog = draft_.now();
+    return (catalog.arrays.contains(ArrayId{id}) || catalog.group_names().contains(id)) &&
+           !IsCovered(catalog.LatestName(id, name_));
+  }
+
+  Status GiveBack(const std::string& name, const std::string& from, Version version) {
+    UPWELL_TRY(rights_.CheckWriteFound(from));
+    const auto refuse = [&](std::string_view why) {
+      return Error(Code::kInvalidArgument,
+                   "a revert has taken '{}' from '{}', and {}; rename or delete it first", name,
+                   from, why);
+    };
+    const auto moment = MomentThatKeeps(
+        present_, NameOfMoment({.version = version, .subject = SubjectOf(from)}), from);
+    if (!moment.ok()) return refuse("the history there has ended");
+    if (present_.Has(from) || draft_.now().Has(from)) return refuse("that name is in use");
+    if (!present_.ForEachBelow(name, nullptr, std::nullopt,
+                               [this](const NamedEntry& entry) { return IsCovered(entry.name); }))
+      return refuse("a part of it has no history");
+    Reverter other(draft_, rights_, from, **moment);
+    for (const auto& [id, last] : other.LastNames()) {
+      if (Had(id) || LivesOutside(id)) return refuse("its parts have been moved apart");
+    }
+    other.gives_back_ = true;
+    other.reverted_.next_id = reverted_.next_id;
+    UPWELL_LET(given, std::move(other).Run());
+    reverted_.next_id = given.next_id;
+    std::ranges::move(given.layouts, std::back_inserter(reverted_.layouts));
+    std::ranges::copy(given.arrays, std::back_inserter(given_back_));
+    return {};
+  }
+
   // What lives elsewhere now comes back, unless that would undo what was done to it there.
   Status TakeOutRenamed() {
     std::set<std::string> names;
@@ -72,9 +159,9 @@ class Reverter {
       if (const auto array = present_.Find(id)) names.insert(array->spec.name);
     }
     const auto is_as_it_was = [this](const NamedEntry& entry) {
-      if (entry.group) return group_ids_.contains(GroupIdIn(*entry.group));
-      return entry.array->original != ArrayId{} ||
-             (arrays_.contains(entry.array->id()) && !WasWritten(entry.array->id()));
+      if (entry.group) return gives_back_ || group_ids_.contains(GroupIdIn(*entry.group));
+      if (arrays_.contains(entry.array->id())) return !WasWritten(entry.array->id());
+      return gives_back_ || entry.array->original != ArrayId{};
     };
     for (const std::string& name : names) {
       if (IsCovered(name) || !draft_.now().Has(name)) continue;
@@ -84,14 +171,27 @@ class Reverter {
                      "'{}' was in '{}' at that moment, and has changed since; rename it back first",
                      name, name_);
       }
+      if (state_.level >= Level::kRelease06 && !gives_back_) UPWELL_TRY(NoteTaken(name));
       UPWELL_TRY(draft_.Extract(name));
     }
     return {};
   }
 
+  Status NoteTaken(const std::string& name) {
+    const HistorySettings& settings = state_.history.settings;
+    if (KeepUsOf(settings, name) == 0 ||
+        std::ranges::any_of(SettingsWithin(settings, name), KeepsNone))
+      return CannotBeUndone(name);
+    pb::Deed::Taken& taken = reverted_.taken.emplace_back();
+    const ArrayId* array = present_.names.Get(name);
+    taken.set_id(array != nullptr ? Raw(*array) : GroupIdIn(*present_.groups.at(name)));
+    taken.set_from(name);
+    return {};
+  }
+
   // Leaves only what has the name that it had, and what the moment does not keep.
   void TakeOutNewer() {
-    const Subtree tree = Below(present_, name_);
+    const Subtree tree = Below(state_.level >= Level::kRelease06 ? draft_.now() : present_, name_);
     std::set<std::string> needed;
     for (const std::string& name : moment_.moment->left_out()) {
       for (std::string above = name; present_.Has(above); above = ParentOf(above))
@@ -125,7 +225,11 @@ class Reverter {
       if (draft_.now().groups.contains(name)) continue;
       const FormerEntry* former = present_.history().At(name, moment_.version);
       const Attributes& then = former != nullptr ? *former->group : *present_.groups.at(name);
-      if (draft_.now().group_names().contains(GroupIdIn(then))) {
+      if (state_.level >= Level::kRelease06 &&
+          !(rights_.MayWrite(name) &&
+            rights_.MayWrite(present_.LatestName(GroupIdIn(then), name)))) {
+        PutNewGroup(name, {});
+      } else if (draft_.now().group_names().contains(GroupIdIn(then))) {
         PutNewGroup(name, then);
       } else {
         draft_.PutGroup(name, then);
@@ -173,7 +277,8 @@ class Reverter {
     entry->shape_version = entry->reverted_at = state_.version;
     entry->settled_steps = then.settled_steps;
     entry->watch_key = 0;
-    RestoreLayouts(now.get(), *entry);
+    const bool was_taken_out = state_.level >= Level::kRelease06 && !draft_.now().Find(then.id());
+    RestoreLayouts(was_taken_out ? nullptr : now.get(), *entry);
     draft_.EndName(name);
     draft_.Put(std::move(entry));
     reverted_.arrays.push_back(then.id());
@@ -257,6 +362,8 @@ class Reverter {
       if (reverted.contains(name) && !present_.Find(catalog.names.at(name)) &&
           std::ranges::any_of(labelled, is_newer))
         return Misfit(name, "would label arrays that it did not label then", ParentOf(name));
+      if (state_.level >= Level::kRelease06 && reverted.contains(name))
+        UPWELL_TRY(CheckLabelled(*catalog.Find(catalog.names.at(name)), labelled));
       const auto ours =
           std::ranges::find_if(labelled, [&](auto& one) { return reverted.contains(one); });
       if (ours == labelled.end() || IsCovered(name) ||
@@ -265,6 +372,25 @@ class Reverter {
       return Misfit(*ours,
                     fmt::format("may have had another '{}'", name.substr(name.rfind('/') + 1)),
                     ParentOf(name));
+    }
+    return {};
+  }
+
+  // Nor may cells that were written under newer labels appear under the old ones.
+  Status CheckLabelled(const ArrayEntry& label, const auto& labelled) const {
+    const auto latest = present_.FindLatest(label.id());
+    if (!WasWritten(label.id()) && !ChangesMeaning(*latest, label)) return {};
+    for (const std::string& name : labelled) {
+      const ArrayId id = draft_.now().names.at(name);
+      // Nothing tells whether an array without history was written, but a restart shows.
+      const bool is_newer =
+          moment_.Sees(name) ? !present_.Find(id, moment_) || WasWritten(id)
+                             : latest->steps.restarts != arrays_.at(label.id())->steps.restarts ||
+                                   latest->steps.LastWithdrawal(kMaxExtent) > moment_.version;
+      if (is_newer && !IsCovered(name)) {
+        return Misfit(label.spec.name, "would give other labels to cells that were written since",
+                      ParentOf(label.spec.name));
+      }
     }
     return {};
   }
@@ -302,6 +428,8 @@ class Reverter {
   std::map<std::string, std::shared_ptr<const Attributes>> groups_;
   std::set<std::uint64_t> group_ids_;
   std::map<ArrayId, std::shared_ptr<const ArrayEntry>> arrays_;
+  bool gives_back_ = false;  // It serves another name's revert, which decides on what is newer.
+  std::vector<ArrayId> given_back_;
   Reverted reverted_{.name = name_, .next_id = state_.next_array};
 };
 

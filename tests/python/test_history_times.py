@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import upwell
+from upwell import _history
 
 
 def make(store, path, value=7):
@@ -102,3 +103,16 @@ def test_a_name_does_not_reach_back_past_a_rename_that_was_purged(store, name):
     store.rename(f"{name}/draft", f"{name}/issued")
     store.purge(f"{name}/draft")
     assert_refused(store, f"{name}/issued", then)
+
+
+def test_an_overwrite_just_after_the_search_for_a_moment_does_not_show(store, name, monkeypatch):
+    array, find = make(store, name), _history.find_moment
+
+    def find_and_overwrite(*arguments):
+        found = find(*arguments)
+        array[:] = -1
+        return found
+
+    then = time.time()
+    monkeypatch.setattr("upwell._group.find_moment", find_and_overwrite)
+    assert store.open(name, at=then)[0, 0] == 7
