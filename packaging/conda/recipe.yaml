@@ -64,7 +64,7 @@ requirements:
     - etcd >=3.4,<3.8
     - tomlplusplus
     - cftime
-    - dask-core >=2025.1
+    - dask-core >=2025.5
     - h5py
     - netcdf4 >=1.7
     - numpy >=2

@@ -10,24 +10,31 @@ import importlib.util
 import inspect
 import uuid
 from collections.abc import Callable, Mapping
-from types import FunctionType
+from types import FunctionType, MethodType
 from typing import Any
 
 # Begins the name of each dask array that xarray makes of a cluster's cells.
 NAME_PREFIX = "upwell-"
+PERSISTED_PREFIX = "persisted-"
 _HANDLES = {("upwell._array", "Array"), ("upwell._views.source", "Source")}
 
 
 def holds_handle(lazy: Any) -> bool:
     """Whether it is a handle, or one lies in its layers or tasks, whatever those are called."""
+    return holds(lazy, _HANDLES)
+
+
+def holds(lazy: Any, kinds: set[tuple[str, str]]) -> bool:
+    """`kinds` are classes, by their modules and names."""
     unseen, seen = [lazy], set()
     while unseen:
         kind = type(part := unseen.pop())
-        if (kind.__module__, kind.__name__) in _HANDLES:
+        if (kind.__module__, kind.__name__) in kinds:
             return True
         is_layer = kind.__module__.startswith(("xarray.", "upwell.", "dask.")) or kind in (
             dict,
             tuple,
+            MethodType,
         )
         if is_layer and id(part) not in seen:
             seen.add(id(part))
@@ -56,7 +63,7 @@ def _renamed(collection: Any) -> Any:
         return collection
     if not _reads_cells(graph.layers):
         return collection
-    names = {old: f"persisted-{uuid.uuid4().hex}" for old in get_collection_names(collection)}
+    names = {old: f"{PERSISTED_PREFIX}{uuid.uuid4().hex}" for old in get_collection_names(collection)}
     layers = {new: dict[Any, Any]() for new in names.values()}
     for key in flatten(collection.__dask_keys__()):
         new = replace_name_in_key(key, names)
@@ -99,6 +106,9 @@ def _wrap_dask() -> None:
 def _wrap_client() -> None:
     from distributed import Client
 
+    from upwell import _computations
+
+    _computations.install()
     usual: Callable[..., Any] = Client.persist
 
     @functools.wraps(usual)

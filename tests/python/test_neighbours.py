@@ -56,6 +56,32 @@ def test_a_persisted_copy_leaves_its_original_fresh(field, client, opening, way)
         assert values(lazy.persist()) == {3}
 
 
+def shuffled(array):
+    return xr.open_dataarray(array, chunks={}).data.rechunk((8, 1), method="p2p") + 0
+
+
+@pytest.mark.parametrize("opening", [*OPENINGS, shuffled])
+@pytest.mark.parametrize("optimize", [False, True])
+def test_a_computation_takes_no_blocks_from_one_that_runs(field, client, opening, optimize):
+    lazy = opening(field)
+    graph = lazy.__dask_graph__()
+    running = client.get(graph, list(graph), sync=False)  # It holds every block.
+    first = client.compute(lazy, optimize_graph=optimize)
+    client.gather([*running, first])
+    field[:] = 3
+    second = client.compute(lazy, optimize_graph=optimize)
+    with dask.config.set(scheduler=client):
+        assert [*map(values, (first.result(), second.result(), lazy))] == [{1}, {3}, {3}]
+        assert values(lazy.persist(optimize_graph=optimize)) == {3}
+
+
+def test_a_computation_keeps_its_annotations_and_its_other_results(field, client):
+    with dask.annotate(workers="nobody"):
+        stuck = client.compute(da.from_array(field).sum(), optimize_graph=False)
+    both = client.compute([dask.delayed(sum)([1, 2]), da.from_array(field).sum()])
+    assert (client.gather(both), stuck.status) == ([3, 16], "pending")
+
+
 BOUND_EARLY = """
 from dask import persist
 import sys, dask.array as da, upwell
