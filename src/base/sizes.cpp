@@ -52,6 +52,10 @@ Result<Duration> ParseDuration(std::string_view text) {
       {"minutes", 1min}, {"hour", 1h},   {"hours", 1h}};
   const auto quantity = typed::Split(text);
   if (quantity && quantity->number == 0 && quantity->unit.empty()) return Duration(0);
+  if (quantity && quantity->unit == "M") {
+    return Error(Code::kInvalidArgument, "{:?} could mean minutes or months; write min, or days",
+                 text);
+  }
   const auto unit = quantity ? kUnits.find(absl::AsciiStrToLower(quantity->unit)) : kUnits.end();
   if (unit == kUnits.end()) return typed::NotA(text, "a duration", "20ms, 1.5s or 2min");
   UPWELL_LET(nanoseconds, typed::Whole(text, quantity->number * unit->second.count()));

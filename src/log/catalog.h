@@ -78,6 +78,8 @@ struct ArrayEntry {
   Version marked_at{};  // If it is rounded, the record that last gave it a marker of missing cells.
   // The last revert. Only that shrinks a shape, brings dropped steps back, or a deleted array.
   Version reverted_at{};
+  // The greatest extents that it had before then. Empty if any of its reverts was at level 5.
+  std::vector<std::int64_t> reached_shape = {};
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;

@@ -99,6 +99,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   out->set_window_group(entry.window_group);
   out->set_marked_at(Raw(entry.marked_at));
   out->set_reverted_at(Raw(entry.reverted_at));
+  out->mutable_reached_shape()->Assign(entry.reached_shape.begin(), entry.reached_shape.end());
   out->set_own_window(entry.own_window);
   out->set_late(entry.steps.late);
   EncodeRuns(entry.steps.unlabelled, out->mutable_unlabelled());
@@ -228,7 +229,8 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
       .window_group = entry.window_group(),
       .own_window = entry.own_window(),
       .marked_at = Version{entry.marked_at()},
-      .reverted_at = Version{entry.reverted_at()}};
+      .reverted_at = Version{entry.reverted_at()},
+      .reached_shape = {entry.reached_shape().begin(), entry.reached_shape().end()}};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

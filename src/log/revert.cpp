@@ -14,6 +14,7 @@
 #include "log/moment_book.h"
 #include "log/references.h"
 #include "log/runs.h"
+#include "log/source_rules.h"
 #include "log/step_rules.h"
 #include "log/windows.h"
 #include "log/written_regions.h"
@@ -256,8 +257,9 @@ class Reverter {
     const auto latest = present_.FindLatest(then.id());
     auto entry = std::make_shared<ArrayEntry>(then);
     // Caches take a source to grow only, and cleared cells would hide files that come later.
-    if (latest->source && (then.AwaitsSource() || latest->spec.shape != then.spec.shape ||
-                           latest->source->stop() != then.source->stop())) {
+    if (latest->source &&
+        (!then.source || then.AwaitsSource() || latest->spec.shape != then.spec.shape ||
+         latest->source->stop() != then.source->stop())) {
       return Error(Code::kInvalidArgument,
                    "the attached array '{}' has grown since that moment, and files cannot be "
                    "detached; open it at that moment, and copy back what you need",
@@ -275,6 +277,7 @@ class Reverter {
     entry->steps.restarts += 1 + std::max<std::int64_t>(BreadthOf(*latest) - BreadthOf(*entry), 0);
     entry->steps.withdrawals = {{0, state_.version}};
     entry->shape_version = entry->reverted_at = state_.version;
+    if (state_.level >= Level::kRelease06) entry->reached_shape = ReachedShape(*latest);
     entry->settled_steps = then.settled_steps;
     entry->watch_key = 0;
     const bool was_taken_out = state_.level >= Level::kRelease06 && !draft_.now().Find(then.id());
@@ -297,6 +300,7 @@ class Reverter {
     entry.steps.withdrawals = latest.steps.withdrawals;
     entry.marked_at = latest.marked_at;
     entry.reverted_at = latest.reverted_at;
+    entry.reached_shape = latest.reached_shape;
   }
 
   // A layout follows the revert's writes like any others. It is built anew for all else.

@@ -1,5 +1,7 @@
 #include "log/source_rules.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/limits.h"
 #include "base/status.h"
@@ -38,9 +40,18 @@ Status NothingAttached(const ArrayEntry& array) {
   return Error(Code::kInvalidArgument, "no files are attached to array '{}'", array.spec.name);
 }
 
+std::vector<std::int64_t> ReachedShape(const ArrayEntry& array) {
+  if (array.reverted_at == Version{}) return array.spec.shape;
+  std::vector<std::int64_t> reached;
+  std::ranges::transform(array.reached_shape, array.spec.shape, std::back_inserter(reached),
+                         std::ranges::max);
+  return reached;
+}
+
 std::int64_t NextAttachedIndex(const ArrayEntry& array, int axis) {
   if (array.AwaitsSource()) return array.source->stop();
-  const std::int64_t length = array.spec.shape[axis];
+  const std::vector<std::int64_t> reached = ReachedShape(array);
+  const std::int64_t length = (axis < std::ssize(reached) ? reached : array.spec.shape)[axis];
   const std::int64_t chunk = array.layout->chunk_shape[axis];
   return Range{0, length, chunk}.count() * chunk;
 }

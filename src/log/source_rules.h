@@ -14,7 +14,11 @@ namespace upwell {
 // Zero for null.
 std::uint64_t DigestOf(const pb::Source* source);
 
-// The first index along `axis` that the next `pb::Attach` may attach.
+// The greatest extents that the array has ever had. Empty if a revert of 0.5.0 may have cut it.
+std::vector<std::int64_t> ReachedShape(const ArrayEntry& array);
+
+// The first index along `axis` that the next `pb::Attach` may attach. It lies past what reverts
+// have cut off, where cleared cells would hide the files, and older snapshots would show them.
 std::int64_t NextAttachedIndex(const ArrayEntry& array, int axis);
 
 Status Attach(ArrayEntry& array, const pb::Attach& edit);

@@ -242,6 +242,31 @@ def test_an_attached_array_comes_back_with_its_files(tmp_path):
             cluster.revert("old", at=cluster.history("old")[-1])
 
 
+@pytest.mark.parametrize("is_written", [False, True])
+def test_files_are_attached_in_place_of_steps_that_a_revert_took(tmp_path, is_written):
+    def file(*days):
+        path, cells = tmp_path / f"{days[0]}.nc", np.outer(days, np.ones(3))
+        xr.Dataset({"sst": (("time", "x"), cells)}, {"time": list(days)}).to_netcdf(path)
+        return path
+
+    with upwell.local_cluster(nodes=2, shards=4, sources=tmp_path) as cluster:
+        ocean = upwell.import_files(file(0, 1), cluster, "ocean", chunks={"time": 1})
+        ocean["sst"][0] = -1
+        ocean.resize(time={"time": [2, 3]})
+        if is_written:
+            ocean["sst"][2:] = 900
+        kept, before = ocean.snapshot("kept")["sst"], ocean["sst"][...]
+        cluster.revert("ocean", at=cluster.history("ocean")[-1])
+        for days in [10], [11, 12, 13]:
+            upwell.attach_files(file(*days), cluster, "ocean", append=True)
+        cluster.flush()
+        cluster.evict("disk")
+        assert cluster["ocean/sst"][:, 0].tolist() == [0, 1, 10, 11, 12, 13]
+        np.testing.assert_array_equal(kept, before)
+        with pytest.raises(upwell.InvalidArgument, match="cannot be detached"):
+            cluster.revert("ocean", at=cluster.history("ocean")[0])
+
+
 def test_a_large_overwrite_is_reverted_in_one_commit(store, name):
     array = store.create_array(name, (70, 2**20), "uint8", chunks=(1, 2**20))
     array[...] = np.arange(70)[:, None]
@@ -281,7 +306,7 @@ def test_a_group_keeps_none_or_for_as_long_as_it_says(store, name):
     run.keep_history(timedelta(milliseconds=1))
     while store.history(name):
         time.sleep(0.05)
-    for wrong in ("soon", "-1d", timedelta(days=-1), timedelta.max):
+    for wrong in ("soon", "1M", "-1d", timedelta(days=-1), timedelta.max):
         with pytest.raises(ValueError):
             run.keep_history(wrong)
     with pytest.raises(TypeError):

@@ -122,6 +122,12 @@ Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis
   if (axis < 0 || axis >= entry.layout->rank) {
     co_return Error(Code::kInvalidArgument, "array '{}' has no axis {}", entry.spec.name, axis);
   }
+  if (!entry.source && ReachedShape(entry).empty()) {
+    co_return Error(Code::kInvalidArgument,
+                    "array '{}' was reverted under release 0.5.0, which may have left cells past "
+                    "its end; import these files instead",
+                    entry.spec.name);
+  }
   pb::Attach attach;
   attach.set_array(Raw(array));
   attach.set_builds_on(DigestOf(entry.source.get()));
