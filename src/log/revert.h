@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "base/units.h"
 #include "log/catalog_draft.h"
 #include "log/commit_rules.h"
 
@@ -21,6 +22,13 @@ struct RevertPlan {
   std::vector<CommittedWrite::Part> clears;  // They meet no copy.
   std::uint64_t digest = 0;                  // Of the moment and the copies.
 };
+
+// A revert that copies more than this stages it in parts, so that it need not hold all of it.
+inline constexpr std::int64_t kRevertPartBytes = 64 * kMiB;
+inline constexpr std::int64_t kRevertPartChunks = 4096;
+
+// Cuts it between chunks, into boxes that each fit a part or lie in one chunk.
+std::vector<Box> CutForParts(const Layout& layout, const Box& whole);
 
 // Fails with kNotFound unless the moment exists, and keeps the name.
 Result<std::shared_ptr<const SnapshotEntry>> MomentThatKeeps(const Catalog& catalog,

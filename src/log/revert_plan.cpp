@@ -8,6 +8,7 @@
 #include "grid/cuts.h"
 #include "grid/spec.h"
 #include "log/moments.h"
+#include "log/region_lists.h"
 #include "log/revert.h"
 #include "log/written_regions.h"
 
@@ -22,11 +23,11 @@ std::vector<Box> PeelOff(Box& box, const Box& bounds) {
   std::vector<Box> rest;
   for (int dim = 0; dim < box.rank() && box.cell_count() > 0; ++dim) {
     const Range whole = box[dim];
-    for (const Range& outside : {Range{whole.start, std::min(whole.stop, bounds[dim].start)},
-                                 Range{std::max(whole.start, bounds[dim].stop), whole.stop}}) {
+    for (const Range& outside :
+         {Clip(whole, whole.start, bounds[dim].start), Clip(whole, bounds[dim].stop, whole.stop)}) {
       if (outside.count() > 0) rest.emplace_back(box)[dim] = outside;
     }
-    box[dim] = {std::max(whole.start, bounds[dim].start), std::min(whole.stop, bounds[dim].stop)};
+    box[dim] = Clip(whole, bounds[dim].start, bounds[dim].stop);
   }
   return rest;
 }
@@ -36,6 +37,7 @@ std::vector<Box> WithoutOverlaps(const std::vector<Box>& boxes) {
   for (std::size_t i = 0; i < boxes.size(); ++i) {
     std::vector<Box> left{boxes[i]};
     for (std::size_t earlier = 0; earlier < i && left.size() <= kMaxCutsOfRegion; ++earlier) {
+      if (!MayOverlap(boxes[i], boxes[earlier]) || IsStrided(boxes[earlier])) continue;
       for (Box& box : std::exchange(left, {})) {
         if (MayOverlap(box, boxes[earlier])) {
           std::ranges::copy(PeelOff(box, boxes[earlier]), std::back_inserter(left));
@@ -61,9 +63,12 @@ SortedCells SortCells(const ArrayEntry& then, const std::vector<Box>& boxes) {
   for (const std::int64_t extent : then.spec.shape) shape.push_back({0, extent});
   const int order = then.layout->order_dim;
   const auto add = [&](const Box& box, RangeSet steps, std::vector<Box>& list) {
-    steps.Intersect(RangeSet::Of({box[order]}));
+    steps.Intersect(RangeSet::Of({{box[order].start, box[order].stop}}));
     for (const auto& [start, stop] : then.dropped.runs()) steps.Remove(start, stop);
-    for (const Range& run : steps.Ranges()) list.emplace_back(box)[order] = run;
+    for (const Range& run : steps.Ranges()) {
+      if (const Range own = Clip(box[order], run.start, run.stop); own.count() > 0)
+        list.emplace_back(box)[order] = own;
+    }
   };
   const RangeSet all = RangeSet::Of({{0, kMaxExtent}});
   RangeSet written = all;
@@ -81,7 +86,9 @@ SortedCells SortCells(const ArrayEntry& then, const std::vector<Box>& boxes) {
 void PlanArray(const ArrayEntry& then, WrittenSince written, RevertPlan& plan) {
   if (written.added.empty() && written.changed.empty()) return;
   for (const Box& box : SortCells(then, written.changed).held) {
-    plan.copies.push_back({then.id(), box});
+    // A client of 0.5.0 would cut a strided box out of step.
+    for (const Box& cut : IsStrided(box) ? CutForParts(*then.layout, box) : std::vector{box})
+      plan.copies.push_back({then.id(), cut});
     plan.digest = Checksum(ToString(box), plan.digest + Raw(then.id()));
   }
   if (Sabotaged("revert-keeps-added-cells")) return;
@@ -97,6 +104,31 @@ void PlanArray(const ArrayEntry& then, WrittenSince written, RevertPlan& plan) {
 }
 
 }  // namespace
+
+std::vector<Box> CutForParts(const Layout& layout, const Box& whole) {
+  std::vector<Box> boxes;
+  for (std::vector<Box> uncut{whole}; !uncut.empty();) {
+    const Box box = uncut.back();
+    uncut.pop_back();
+    const std::int64_t chunks = Cuts(layout, box).size();
+    if (chunks == 1 || (chunks <= kRevertPartChunks &&
+                        box.cell_count() <= kRevertPartBytes / layout.cell_bytes())) {
+      boxes.push_back(box);
+      continue;
+    }
+    for (int dim = 0; dim < box.rank(); ++dim) {
+      const std::int64_t first = box[dim].start / layout.chunk_shape[dim];
+      const std::int64_t last =
+          (box[dim].start + (box[dim].count() - 1) * box[dim].step) / layout.chunk_shape[dim];
+      if (first == last) continue;
+      const std::int64_t middle = (first + last + 1) / 2 * layout.chunk_shape[dim];
+      uncut.emplace_back(box)[dim] = Clip(box[dim], middle, box[dim].stop);
+      uncut.emplace_back(box)[dim] = Clip(box[dim], box[dim].start, middle);
+      break;
+    }
+  }
+  return boxes;
+}
 
 Result<std::shared_ptr<const SnapshotEntry>> MomentThatKeeps(const Catalog& catalog,
                                                              const std::string& moment,

@@ -3,49 +3,21 @@
 #include <algorithm>
 #include <map>
 
+#include "log/region_lists.h"
+
 namespace upwell {
 namespace {
 
 using Filling = pb::WrittenRegions::Filling;
-using WrittenRegion = pb::WrittenRegions::Region;
-using RegionList = google::protobuf::RepeatedPtrField<WrittenRegion>;
 
 // Of one array. A write to steps whose filling is forgotten counts as an overwrite.
 constexpr int kMaxFillings = 16;
 // Past it, the filling is forgotten. Tiles that come in any order need about a quarter as many.
 constexpr int kMaxBoxesPerFilling = 8192;
 constexpr int kBoxesListedAtLevel5 = 32;
-// Past these, regions are joined, and a revert clears or copies more than it must.
-constexpr int kMaxAddedRegions = 4;
-constexpr int kMaxChangedRegions = 32;
-
-Box BoxOfBounds(const std::int64_t* bounds, int rank) {
-  Box box;
-  for (; box.rank() < rank; bounds += 2) box.push_back({bounds[0], bounds[1]});
-  return box;
-}
-
-Box BoxOfRegion(const WrittenRegion& region) {
-  return BoxOfBounds(region.box().data(), std::min(region.box_size() / 2, kMaxRank));
-}
-
-void AppendBounds(const Box& box, google::protobuf::RepeatedField<std::int64_t>& bounds) {
-  for (const Range& range : box) {
-    bounds.Add(range.start);
-    bounds.Add(range.stop);
-  }
-}
-
-void SetBox(WrittenRegion& region, const Box& box) {
-  region.clear_box();
-  AppendBounds(box, *region.mutable_box());
-}
-
-Box HullOfBoth(Box a, const Box& b) {
-  for (int dim = 0; dim < a.rank(); ++dim)
-    a[dim] = {std::min(a[dim].start, b[dim].start), std::max(a[dim].stop, b[dim].stop)};
-  return a;
-}
+// Until this part of their cells is written, steps are recorded box by box, and then as a whole.
+constexpr std::int64_t kSparseStepsDivisor = 64;
+constexpr std::size_t kMaxPartsOfSparseWrite = 1024;
 
 Box WholeSteps(const Geometry& array, std::int64_t start, std::int64_t stop) {
   Box box;
@@ -135,10 +107,22 @@ void AddJoined(google::protobuf::RepeatedField<std::int64_t>& bounds, Box box) {
   AppendBounds(box, bounds);
 }
 
-void GoOnFilling(HistoryState& history, const CommittedWrite::Part& part, int place) {
+bool AreDense(std::int64_t cells, std::int64_t all_cells) {
+  return cells > all_cells / kSparseStepsDivisor;
+}
+
+bool IsDense(const Filling& filling) {
+  return !filling.joins_boxes() || AreDense(filling.cells(), filling.all_cells());
+}
+
+// Both give whether the steps were dense before the part, and whether they are now.
+std::pair<bool, bool> GoOnFilling(HistoryState& history, const CommittedWrite::Part& part,
+                                  int place) {
   auto& fillings = *EditRegions(history, part.array->id()).mutable_fillings();
   Filling& filling = fillings[place];
+  const bool was_dense = filling.cells() > 0 && IsDense(filling);
   filling.set_cells(filling.cells() + part.box.cell_count());
+  const bool is_dense = IsDense(filling);
   const int boxes = filling.boxes_size() / (2 * part.box.rank());
   if (filling.cells() >= filling.all_cells() || boxes >= kMaxBoxesPerFilling) {
     fillings.DeleteSubrange(place, 1);
@@ -147,9 +131,12 @@ void GoOnFilling(HistoryState& history, const CommittedWrite::Part& part, int pl
   } else if (boxes < kBoxesListedAtLevel5) {
     AppendBounds(part.box, *filling.mutable_boxes());
   }
+  return {was_dense, is_dense};
 }
 
-void FillBlankSteps(LogState& state, const CommittedWrite::Part& part, Version version) {
+std::pair<bool, bool> FillBlankSteps(LogState& state, const CommittedWrite& write,
+                                     const CommittedWrite::Part& part) {
+  const Version version = write.version;
   HistoryState& history = state.history;
   const ArrayId id = part.array->id();
   const Range& steps = part.box[part.array->layout->order_dim];
@@ -163,12 +150,14 @@ void FillBlankSteps(LogState& state, const CommittedWrite::Part& part, Version v
   }
   EndFillings(history, id, steps);
   const std::int64_t all_cells = WholeSteps(*part.array, steps.start, steps.stop).cell_count();
-  if (part.box.cell_count() == all_cells) return;
+  if (part.box.cell_count() == all_cells) return {false, true};
   const bool joins_boxes = state.level >= Level::kRelease06;
   // Any later write to steps that this change has published is an overwrite.
   const auto* array = state.catalog->arrays.Get(id);
-  if (joins_boxes && array != nullptr && (*array)->published.Covers(steps.start, steps.stop))
-    return;
+  if (joins_boxes && array != nullptr && (*array)->published.Covers(steps.start, steps.stop)) {
+    return {false, write.parts.size() > kMaxPartsOfSparseWrite ||
+                       AreDense(part.box.cell_count(), all_cells)};
+  }
   auto& fillings = *EditRegions(history, id).mutable_fillings();
   if (fillings.size() >= kMaxFillings) fillings.DeleteSubrange(0, 1);
   Filling& filling = *fillings.Add();
@@ -177,34 +166,7 @@ void FillBlankSteps(LogState& state, const CommittedWrite::Part& part, Version v
   filling.set_began(Raw(version));
   filling.set_all_cells(all_cells);
   filling.set_joins_boxes(joins_boxes);
-  GoOnFilling(history, part, fillings.size() - 1);
-}
-
-// No moment lies between the writes after `newest_moment`, so those may share a region.
-void AddRegion(RegionList& regions, int most, const Box& box, Version newest_moment,
-               Version version) {
-  WrittenRegion* nearest = nullptr;
-  std::int64_t least_growth = INT64_MAX;
-  int older = 0;
-  for (WrittenRegion& region : regions) {
-    if (region.version() <= Raw(newest_moment)) {
-      ++older;
-      continue;
-    }
-    const Box old = BoxOfRegion(region);
-    const std::int64_t growth = HullOfBoth(old, box).cell_count() - old.cell_count();
-    if (growth <= least_growth) std::tie(nearest, least_growth) = std::pair(&region, growth);
-  }
-  const bool is_full = regions.size() >= most;
-  if (nearest != nullptr && (least_growth / 2 <= box.cell_count() || (is_full && older < 2)))
-    return SetBox(*nearest, HullOfBoth(BoxOfRegion(*nearest), box));
-  if (is_full) {
-    SetBox(regions[1], HullOfBoth(BoxOfRegion(regions[0]), BoxOfRegion(regions[1])));
-    regions.DeleteSubrange(0, 1);
-  }
-  WrittenRegion& region = *regions.Add();
-  SetBox(region, box);
-  region.set_version(Raw(version));
+  return GoOnFilling(history, part, fillings.size() - 1);
 }
 
 bool MaySnapshotSee(const Catalog& catalog, ArrayId id) {
@@ -230,19 +192,22 @@ bool WouldOverwrite(const HistoryState& history, const ArrayEntry& array, const 
 void WriteTracker::Judge(LogState& state, const Catalog& before, const CommittedWrite& write,
                          bool is_revert) {
   HistoryState& history = state.history;
-  filled_since_.clear();
+  verdicts_.clear();
   for (const CommittedWrite::Part& part : write.parts) {
-    Version& since = filled_since_.emplace_back();
+    auto& [since, was_dense, is_dense] = verdicts_.emplace_back();
     const auto* old = before.arrays.Get(part.array->id());
     const Range& steps = part.box[part.array->layout->order_dim];
     if (part.box.cell_count() == 0 || (old != nullptr && (*old)->original != ArrayId{})) {
       since = kLatest;  // A revert has second layouts follow by themselves.
+      was_dense = true;
     } else if (!is_revert && (old == nullptr || AreBlank(**old, steps))) {
       since = write.version;
-      if (!part.clears()) FillBlankSteps(state, part, write.version);
+      is_dense = state.level < Level::kRelease06;
+      if (!part.clears()) std::tie(was_dense, is_dense) = FillBlankSteps(state, write, part);
+      was_dense &= state.level >= Level::kRelease06;
     } else if (const auto place = is_revert ? std::nullopt : FillingFor(history, **old, part.box)) {
       since = Version{history.regions.at(part.array->id())->fillings(*place).began()};
-      GoOnFilling(history, part, *place);
+      std::tie(was_dense, is_dense) = GoOnFilling(history, part, *place);
     } else {
       EndFillings(history, part.array->id(), steps);
     }
@@ -263,18 +228,15 @@ void WriteTracker::Record(LogState& state, const CommittedWrite& write) const {
   };
   for (std::size_t i = 0; i < write.parts.size(); ++i) {
     const CommittedWrite::Part& part = write.parts[i];
-    const bool adds = filled_since_[i] == write.version;
-    // The write that began these steps has recorded all of them.
-    if (!adds && filled_since_[i] > newest_moment) continue;
-    if (!MaySnapshotSee(catalog, part.array->id())) continue;
-    pb::WrittenRegions& regions = EditRegions(state.history, part.array->id());
+    const auto& [since, was_dense, is_dense] = verdicts_[i];
+    const bool is_new = since > newest_moment;
+    // The write that made these steps dense has recorded all of them.
+    if ((is_new && was_dense) || !MaySnapshotSee(catalog, part.array->id())) continue;
     const Range& steps = part.box[part.array->layout->order_dim];
-    const Box box = adds ? WholeSteps(*part.array, steps.start, steps.stop) : part.box;
-    if (adds && are_blank(part.array->id(), steps)) {
-      AddRegion(*regions.mutable_added(), kMaxAddedRegions, box, newest_moment, write.version);
-    } else {
-      AddRegion(*regions.mutable_changed(), kMaxChangedRegions, box, newest_moment, write.version);
-    }
+    AddRegion(EditRegions(state.history, part.array->id()),
+              is_new && are_blank(part.array->id(), steps),
+              is_dense && !was_dense ? WholeSteps(*part.array, steps.start, steps.stop) : part.box,
+              {state.level, write.version, newest_moment});
   }
 }
 

@@ -17,13 +17,17 @@ class WriteTracker {
  public:
   // Call first. `before` is the catalog that the change met.
   void Judge(LogState& state, const Catalog& before, const CommittedWrite& write, bool is_revert);
-  bool Overwrites(std::size_t part) const { return filled_since_[part] == Version{}; }
+  bool Overwrites(std::size_t part) const { return verdicts_[part].filled_since == Version{}; }
   // Call once the change has its moment, if it gets one.
   void Record(LogState& state, const CommittedWrite& write) const;
 
  private:
-  // For each part, when its steps were first written. Zero if it overwrites.
-  std::vector<Version> filled_since_;
+  struct Verdict {
+    Version filled_since{};  // When its steps were first written. Zero if it overwrites.
+    bool was_dense = false;  // Whether its steps count as written all over, before it and after.
+    bool is_dense = false;
+  };
+  std::vector<Verdict> verdicts_;  // For each part.
 };
 
 // Where an array that the moment of that version sees may differ from it. The boxes may overlap.

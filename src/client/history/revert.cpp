@@ -8,38 +8,11 @@
 #include "grid/cuts.h"
 #include "grid/reference.h"
 #include "log/encoding.h"
+#include "log/revert.h"
 #include "wire/history_methods.h"
 
 namespace upwell {
 namespace {
-
-// A revert that copies more than this stages it in parts, so that it need not hold all of it.
-constexpr std::int64_t kRevertPartBytes = 64 * kMiB;
-constexpr std::int64_t kRevertPartChunks = 4096;
-
-// Cuts it between chunks, into boxes that each fit a part or lie in one chunk.
-std::vector<Box> CutForParts(const Layout& layout, const Box& whole) {
-  std::vector<Box> boxes;
-  for (std::vector<Box> uncut{whole}; !uncut.empty();) {
-    const Box box = uncut.back();
-    uncut.pop_back();
-    const std::int64_t chunks = Cuts(layout, box).size();
-    if (chunks == 1 || (chunks <= kRevertPartChunks && BytesOf(layout, box) <= kRevertPartBytes)) {
-      boxes.push_back(box);
-      continue;
-    }
-    for (int dim = 0; dim < box.rank(); ++dim) {
-      const std::int64_t first = box[dim].start / layout.chunk_shape[dim];
-      const std::int64_t last = (box[dim].stop - 1) / layout.chunk_shape[dim];
-      if (first == last) continue;
-      const std::int64_t middle = (first + last + 1) / 2 * layout.chunk_shape[dim];
-      uncut.emplace_back(box)[dim].start = middle;
-      uncut.emplace_back(box)[dim].stop = middle;
-      break;
-    }
-  }
-  return boxes;
-}
 
 // One try: reads the plan's cells from the moment, and commits them with the edit.
 class RevertAttempt {
