@@ -83,9 +83,10 @@ class GroupSteps {
                        Transaction& transaction) const;
   // Makes every array that has the dimension at least this long.
   void Grow(std::int64_t length, Transaction& transaction) const;
-  // A late array gets the step published only if it has been written.
-  void Publish(std::int64_t step, Transaction& transaction) const;
-  void Unpublish(std::int64_t step, Transaction& transaction) const;
+  // A late array gets the step published only if it has been written. From `Cluster::StepsOf`,
+  // these two and `Drop` read the members' times, and mean the same times in each.
+  Status Publish(std::int64_t step, Transaction& transaction) const;
+  Status Unpublish(std::int64_t step, Transaction& transaction) const;
   // These two spare the labels, without which the dataset would not open. `Drop` fails if an array
   // has the dimension but is ordered by another. The arrays share one window, which follows the
   // newest step that all of them have published, and covers those that join later. Zero keeps all.
@@ -109,6 +110,9 @@ class GroupSteps {
   // It has no arrays yet.
   GroupSteps PartFor(const std::string& holder, Publication publication) const;
   Status CheckOrdersAll() const;
+  // The indices of those steps, by the group that holds each run.
+  Result<std::map<std::string, Range>> InEachRun(const Range& steps,
+                                                 const Transaction& transaction) const;
 
   std::string name_;
   std::string reference_;  // Empty for an array.
@@ -116,6 +120,7 @@ class GroupSteps {
   std::vector<ArrayInfo> ordered_;  // By `dim_`.
   std::vector<ArrayInfo> others_;   // They have `dim_`, and are ordered by another.
   std::shared_ptr<const Publication> publication_;
+  std::shared_ptr<const Cluster> cluster_;  // Null if it was made from a listing alone.
   Declarations declared_;
   std::string inferred_members_;  // A covered group whose members nobody has confirmed, if any.
   bool dim_is_declared_ = true;

@@ -17,9 +17,10 @@ std::optional<PlainIndex> Resolve(const Array& array, nb::handle key) {
   return ResolvePlain(key, *array.info());
 }
 
-// Throws for any other failure.
+// Throws for any other failure. A box that fitted the shape is out of range if a revert has shrunk
+// the array.
 bool ShapeHeld(const Status& status) {
-  const bool changed = status.code() == Code::kShapeChanged;
+  const bool changed = status.code() == Code::kShapeChanged || status.code() == Code::kOutOfRange;
   Check(changed ? Status() : status);
   return !changed;
 }

@@ -1,6 +1,7 @@
 // Binds the edits and writes of a transaction, for arrays and for whole groups.
 #include <utility>
 
+#include "api/coordinates.h"
 #include "api/dropping.h"
 #include "api/exit_status.h"
 #include "base/limits.h"
@@ -139,12 +140,18 @@ void BindTransaction(nb::module_& module) {
       .def_prop_ro("latest", &GroupSteps::latest)
       .def_prop_ro("withdrawn", &GroupSteps::withdrawn)
       .def("append", Append)
-      .def("publish", &GroupSteps::Publish)
-      .def("unpublish", &GroupSteps::Unpublish)
+      .def("publish", Blocking(&GroupSteps::Publish))
+      .def("unpublish", Blocking(&GroupSteps::Unpublish))
       .def("check_unambiguous", Blocking(&GroupSteps::CheckUnambiguous))
       .def("drop", Blocking(&GroupSteps::Drop));
 
   module.def("labels_of", LabelsOf);
+  module.def(
+      "find_coordinate",
+      [](const Cluster& cluster, const Name& name, const Name& dim, const Snapshot* snapshot) {
+        return Block([&] { return FindCoordinate(cluster, name, dim, snapshot); });
+      },
+      nb::arg(), nb::arg(), nb::arg(), nb::arg().none());
 }
 
 }  // namespace upwell::python

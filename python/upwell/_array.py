@@ -214,7 +214,7 @@ class Array:
         window. `dim` confirms an ordering dimension that is not that of the steps."""
         info, window = self._native.refresh(), checked_count(steps, "the steps to retain")
         if window:
-            self._session.writer().steps_of(info.spec.name, dim or "", None).check_unambiguous()
+            self._session.writer().steps_of(self._ref, dim or "", None).check_unambiguous()
         commit(self._session, lambda draft: draft.edits.retain(info.id, window))
 
     @property

@@ -123,6 +123,9 @@ def decode(stored: Mapping[str, str]) -> dict[str, Any]:
     return {key: _load(stored[key]) for key in keys if key in stored and not key.startswith(_NOTE)}
 
 
+_NO_DEFAULT = object()
+
+
 class Attributes(MutableMapping[str, Any]):
     """The live attributes of an array or group. Every read is fresh, and every change a commit."""
 
@@ -143,6 +146,27 @@ class Attributes(MutableMapping[str, Any]):
 
     def items(self) -> Any:
         return self.asdict().items()
+
+    def values(self) -> Any:
+        return self.asdict().values()
+
+    # The inherited forms of these four would take a handle's `NotFound` for a missing key.
+
+    def __contains__(self, key: object) -> bool:
+        return key in self.asdict()
+
+    def get(self, key: str, default: Any = None) -> Any:
+        return self.asdict().get(key, default)
+
+    def pop(self, key: str, default: Any = _NO_DEFAULT) -> Any:
+        values = self.asdict()
+        if key in values:
+            self._change({}, [key])
+        return values[key] if default is _NO_DEFAULT else values.get(key, default)
+
+    def clear(self) -> None:
+        if keys := [*self.asdict()]:
+            self._change({}, keys)
 
     def __getitem__(self, key: str) -> Any:
         return self.asdict()[key]

@@ -18,7 +18,14 @@ from upwell._point_limits import check_write
 from upwell._session import Session
 from upwell._spec import dims_of, extents, shape_of
 from upwell._values import Values
-from upwell.errors import Error, LimitExceeded, OutcomeUnknown, ShapeChanged, Unavailable
+from upwell.errors import (
+    Error,
+    LimitExceeded,
+    OutcomeUnknown,
+    OutOfRange,
+    ShapeChanged,
+    Unavailable,
+)
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -55,6 +62,7 @@ class Draft:
         self.labels = LabelChecks()
         self._attempt = attempt
         self._infos: dict[int, _native.ArrayInfo] = {}
+        self._handles: list[_native.Array] = []
         self._resized: dict[int, tuple[int, ...]] = {}
         self._expected: set[int] = set()
         self._grown_by_tickets: dict[int, list[int]] = {}
@@ -70,7 +78,13 @@ class Draft:
         info = array.info()
         if info.id not in self._infos:
             self._infos[info.id] = array.refresh() if self._attempt else info
+            self._handles.append(array)
         return self._infos[info.id]
+
+    def has_shrunk(self) -> bool:
+        """Whether a revert has made an array smaller than `info` gave it."""
+        infos = (array.refresh() for array in self._handles)
+        return any(np.less(now.spec.shape, self._infos[now.id].spec.shape).any() for now in infos)
 
     def shape(self, info: _native.ArrayInfo) -> tuple[int, ...]:
         shape = self._resized.get(info.id) or shape_of(info.spec)
@@ -246,7 +260,9 @@ def send(
             continue  # It may suit a newer shape.
         try:
             return result, deliver(draft.edits)
-        except ShapeChanged:
+        except (ShapeChanged, OutOfRange) as error:
+            if isinstance(error, OutOfRange) and not draft.has_shrunk():
+                raise
             if lost_s >= timeout_s:
                 break
         if attempt:

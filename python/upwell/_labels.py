@@ -1,6 +1,5 @@
 """The labels of a handle's dimensions, for values that bring labels of their own."""
 
-import contextlib
 import posixpath
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -15,7 +14,6 @@ from upwell._keys import Indices
 from upwell._reading import read
 from upwell._session import Session
 from upwell._spec import dims_of
-from upwell.errors import NotFound, PermissionDenied
 
 
 def _is_text(spec: _native.ArraySpec) -> bool:
@@ -27,26 +25,16 @@ def _is_coordinate(spec: _native.ArraySpec, dim: str) -> bool:
     return dims_of(spec) == (dim,) or (_is_text(spec) and spec.dims[0] == dim)
 
 
-def _coordinate(session: Session, name: str, dim: str) -> _native.Array | None:
-    """As in netCDF, it is in the array's group or one above, but not past one that holds `dim`."""
-    group = name
-    while group:
-        group = posixpath.dirname(group)
-        with contextlib.suppress(NotFound, PermissionDenied):
-            coordinate = session.open_array(posixpath.join(group, dim))
-            if _is_coordinate(coordinate.info().spec, dim):
-                return coordinate
-        with contextlib.suppress(NotFound, PermissionDenied):
-            if group and _native.HOLDS_KEY + dim in session.list(group, 0).groups.get(group, {}):
-                break
-    return None
+def _coordinate(session: Session, info: _native.ArrayInfo, dim: str) -> _native.Array | None:
+    ref = _native.reference(info.spec.name, info.id)
+    return _native.find_coordinate(session.client, ref, dim, session.snapshot)
 
 
 def labels_of(array: Any, dim: str) -> Any:
     """Those of a handle's dimension, or None."""
     import xarray as xr  # It takes over a second to load.
 
-    if (coordinate := _coordinate(array._session, array.name, dim)) is None:
+    if (coordinate := _coordinate(array._session, array._native.info(), dim)) is None:
         return None
     return xr.open_dataset(type(array)(array._session, coordinate), engine="upwell").indexes[dim]
 
@@ -164,9 +152,7 @@ class LabelChecks:
         Returns the coordinates that they rely on, as those were before they were read."""
         expected, self._expected, compared = self._expected, [], []
         for session, info, dim, places, theirs in expected:
-            name = session.open_array(info.id).info().spec.name  # It may have been renamed.
-            coordinate = _coordinate(session, name, dim) if "/" in name else None
-            if coordinate is None:
+            if (coordinate := _coordinate(session, info, dim)) is None:
                 continue
             if (own := coordinate.refresh()).id == info.id or "/" not in own.spec.name:
                 continue
@@ -176,7 +162,7 @@ class LabelChecks:
                 known, ours = _decoded(own.spec, cells, theirs)
                 # An append may count its steps in plain numbers, which no date can contradict.
                 if known.any() and not (is_new and _are_numbers(ours) != _are_numbers(theirs)):
-                    _compare(name, dim, cells[known], ours, theirs[at[known]])
+                    _compare(info.spec.name, dim, cells[known], ours, theirs[at[known]])
             if written < len(places):
                 compared.append(own)
         return compared

@@ -13,7 +13,7 @@ from upwell._indexing import Grid, Planner
 from upwell._keys import CHECKED_ATTEMPTS, ParsedKey
 from upwell._point_limits import check_read
 from upwell._spec import shape_of
-from upwell.errors import Dropped, LimitExceeded, ShapeChanged
+from upwell.errors import Dropped, LimitExceeded, OutOfRange, ShapeChanged
 
 
 def shape_check(info: _native.ArrayInfo, key: ParsedKey, attempt: int) -> int:
@@ -99,6 +99,9 @@ def at_newest_shape(array: _native.Array, use: Callable[[_native.ArrayInfo, int]
             return use(info, attempt)
         except ShapeChanged:
             pass
+        except OutOfRange:  # A revert may have shrunk the array.
+            if attempt and array.refresh().shape_version == info.shape_version:
+                raise
         except (IndexError, ValueError, Dropped):
             if attempt:  # Until then, an old shape or list of dropped steps may be at fault.
                 raise

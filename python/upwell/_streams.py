@@ -14,6 +14,7 @@ from upwell._indexing import Plan, plan_numpy
 from upwell._keys import frozen_keys
 from upwell._native import FreshShape
 from upwell._reading import grid_of
+from upwell.errors import Dropped, OutOfRange
 
 # Owners hear of this many blocks ahead. The client fetches only as many as its byte limit allows.
 MAX_DECLARED_BLOCKS = 512
@@ -75,7 +76,10 @@ def stream(
             key, index = waiting.popleft()
             if more and len(waiting) <= MAX_DECLARED_BLOCKS - DECLARE_BATCH_BLOCKS:
                 more = declare(DECLARE_BATCH_BLOCKS)
-            block = take(key, index)
+            try:
+                block = take(key, index)
+            except (Dropped, OutOfRange):  # The key may mean other cells by now.
+                block = None
             yield read(key) if block is None else block
 
     # The first block is on its way while the other keys are resolved.

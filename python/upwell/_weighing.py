@@ -2,6 +2,7 @@
 
 import contextlib
 import posixpath
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
@@ -12,7 +13,7 @@ from upwell import _native, _reducing
 from upwell._labels import labels_of
 from upwell._session import Session
 from upwell._steps import kept_runs
-from upwell.errors import OutcomeUnknown, PermissionDenied, Unavailable
+from upwell.errors import NotFound, OutcomeUnknown, PermissionDenied, Unavailable
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,33 @@ class StoredWeights:
     places: Mapping[str, Any] = field(default_factory=dict)
 
 
+def _snapshot_of(session: Session, names: Sequence[str]) -> Session:
+    group = posixpath.commonpath([posixpath.dirname(name) for name in names])
+    try:
+        return session.frozen(0, group, None)
+    except PermissionDenied as error:
+        raise PermissionDenied(
+            f"to see {names[0]!r} and {names[1]!r} at one version, you must be allowed to read a "
+            "group that holds both; otherwise read the weights first, and pass their values"
+        ) from error
+    except OutcomeUnknown as error:  # Only the snapshot is in doubt, and it ends by itself.
+        raise Unavailable(f"could not take a snapshot of {names[0]!r} and its weights") from error
+
+
+def _frozen_together(
+    session: Session, arrays: Sequence[_native.Array]
+) -> tuple[Session, list[_native.Array]]:
+    """A snapshot is taken by name, so it misses arrays that have just been renamed."""
+    deadline = time.monotonic() + session.endpoint.timeout_s
+    while True:
+        infos = [array.refresh() for array in arrays]
+        with contextlib.suppress(NotFound):
+            frozen = _snapshot_of(session, [info.spec.name for info in infos])
+            return frozen, [frozen.open_array(info.id) for info in infos]
+        if time.monotonic() > deadline:
+            raise Unavailable(f"{infos[0].spec.name!r} keeps being renamed; try again")
+
+
 @contextlib.contextmanager
 def _at_one_version(
     session: Session, cells: _native.Array, weights: StoredWeights
@@ -36,21 +64,10 @@ def _at_one_version(
     if session.snapshot or other.snapshot or session.endpoint.address != other.endpoint.address:
         yield arrays
         return
-    infos = [array.refresh() for array in arrays]
-    names = [info.spec.name for info in infos]
-    group = posixpath.commonpath([posixpath.dirname(name) for name in names])
-    try:
-        frozen = session.frozen(0, group, None)
-    except PermissionDenied as error:
-        raise PermissionDenied(
-            f"to see {names[0]!r} and {names[1]!r} at one version, you must be allowed to read a "
-            "group that holds both; otherwise read the weights first, and pass their values"
-        ) from error
-    except OutcomeUnknown as error:  # Only the snapshot is in doubt, and it ends by itself.
-        raise Unavailable(f"could not take a snapshot of {names[0]!r} and its weights") from error
+    frozen, opened = _frozen_together(session, arrays)
     is_silent = False
     try:
-        yield [frozen.open_array(info.id) for info in infos]
+        yield opened
     except Unavailable:
         is_silent = True  # To release it would take another timeout.
         raise

@@ -7,6 +7,7 @@
 #include "api/dropping.h"
 #include "base/per_thread.h"
 #include "base/sizes.h"
+#include "grid/reference.h"
 #include "grid/spec.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are C's.
@@ -74,8 +75,9 @@ Status Apply(const upwell_array& array, Edit edit) {
 }
 
 Status Free(const upwell_array& array, const char* dim, Edit edit) {
-  UPWELL_LET(info, array.array.Refresh());  // It may have been renamed.
-  UPWELL_LET(steps, array.cluster.StepsOf(info->spec.name, dim != nullptr ? dim : ""));
+  UPWELL_LET(info, array.array.Refresh());
+  UPWELL_LET(steps, array.cluster.StepsOf(Reference{info->spec.name, info->id}.Text(),
+                                          dim != nullptr ? dim : ""));
   UPWELL_TRY(steps.CheckUnambiguous());
   const auto* drop = std::get_if<edit::Drop>(&edit);
   if (drop == nullptr) return Apply(array, std::move(edit));

@@ -14,11 +14,7 @@ upwell_code EditSteps(const upwell_group* group, Add add, const char* dim = null
   return Report({group}, [&]() -> Status {
     UPWELL_LET(steps, group->cluster.StepsOf(group->name, dim != nullptr ? dim : ""));
     Transaction transaction;
-    if constexpr (std::is_void_v<decltype(add(steps, transaction))>) {
-      add(steps, transaction);
-    } else {
-      UPWELL_TRY(add(steps, transaction));
-    }
+    UPWELL_TRY(add(steps, transaction));
     return group->cluster.Commit(transaction);
   });
 }
@@ -79,11 +75,13 @@ upwell_code upwell_group_latest(const upwell_group* group, int64_t* step) {
 }
 
 upwell_code upwell_group_publish(const upwell_group* group, int64_t step) {
-  return EditSteps(group, [&](const GroupSteps& all, Transaction& to) { all.Publish(step, to); });
+  return EditSteps(group,
+                   [&](const GroupSteps& all, Transaction& to) { return all.Publish(step, to); });
 }
 
 upwell_code upwell_group_unpublish(const upwell_group* group, int64_t step) {
-  return EditSteps(group, [&](const GroupSteps& all, Transaction& to) { all.Unpublish(step, to); });
+  return EditSteps(group,
+                   [&](const GroupSteps& all, Transaction& to) { return all.Unpublish(step, to); });
 }
 
 upwell_code upwell_group_drop(const upwell_group* group, int64_t start, int64_t stop) {

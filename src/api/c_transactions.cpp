@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "api/c_handles.h"
+#include "api/cluster_state.h"
 #include "api/exit_status.h"
 #include "api/step_labels.h"
 #include "base/bytes.h"
@@ -56,6 +57,19 @@ upwell_code Collect(upwell_transaction* transaction, std::initializer_list<const
                               "a change could not be added to the transaction: {}", upwell_error());
   }
   return code;
+}
+
+Task<Result<ClusterIdentity>> IdentityKnownTo(Client& client) {
+  co_return client.view().map()->identity();
+}
+
+// A copy of a cluster has arrays with the same ids.
+Status CheckIsOfCluster(const upwell_transaction& transaction, const Cluster& cluster) {
+  if (transaction.cluster.state()->pool == cluster.state()->pool) return {};
+  UPWELL_LET(own, transaction.cluster.state()->Run(IdentityKnownTo));
+  UPWELL_LET(other, cluster.state()->Run(IdentityKnownTo));
+  if (own.id == other.id && own.life == other.life) return {};
+  return {Code::kInvalidArgument, "the handle is of another cluster than the transaction"};
 }
 
 void AddWrite(Collected& to, std::uint64_t array, const Box& box, Bytes cells) {
@@ -249,6 +263,7 @@ upwell_code upwell_transaction_write(upwell_transaction* transaction, const upwe
                                      const upwell_box* box, const char* dtype, const void* cells,
                                      size_t bytes) {
   return Collect(transaction, {array, box, dtype}, [&](Collected& to) -> Status {
+    UPWELL_TRY(CheckIsOfCluster(*transaction, array->cluster));
     UPWELL_LET(where, BoxOf(*array, *box, dtype, cells, bytes));
     const std::vector<Bytes>& last = transaction->last_cells;
     const std::size_t index = to.cells.size();
@@ -262,7 +277,8 @@ upwell_code upwell_transaction_write(upwell_transaction* transaction, const upwe
 
 upwell_code upwell_transaction_resize(upwell_transaction* transaction, const upwell_array* array,
                                       const int64_t* shape) {
-  return Collect(transaction, {array, shape}, [&](Collected& to) {
+  return Collect(transaction, {array, shape}, [&](Collected& to) -> Status {
+    UPWELL_TRY(CheckIsOfCluster(*transaction, array->cluster));
     to.changes.edits.emplace_back(
         edit::Resize{array->opened->id, {shape, shape + upwell_rank(array)}});
     return Status();
@@ -271,7 +287,8 @@ upwell_code upwell_transaction_resize(upwell_transaction* transaction, const upw
 
 upwell_code upwell_transaction_publish(upwell_transaction* transaction, const upwell_array* array,
                                        int64_t step) {
-  return Collect(transaction, {array}, [&](Collected& to) {
+  return Collect(transaction, {array}, [&](Collected& to) -> Status {
+    UPWELL_TRY(CheckIsOfCluster(*transaction, array->cluster));
     to.changes.edits.emplace_back(edit::Publish{array->opened->id, step});
     return Status();
   });
@@ -279,7 +296,8 @@ upwell_code upwell_transaction_publish(upwell_transaction* transaction, const up
 
 upwell_code upwell_transaction_append(upwell_transaction* transaction, const upwell_group* group,
                                       int64_t step, double time) {
-  return Collect(transaction, {group}, [&](Collected& to) {
+  return Collect(transaction, {group}, [&](Collected& to) -> Status {
+    UPWELL_TRY(CheckIsOfCluster(*transaction, group->cluster));
     if (!transaction->share && !transaction->started.valid())
       return Append(to, *group, step, time, false);
     AppendLater(to, *group, step, time);

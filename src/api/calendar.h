@@ -32,6 +32,11 @@ class Calendar {
   // Takes text such as "hours since 2027-01-01 00:00".
   Result<Units> ParseUnits(const std::string& units) const;
 
+  // Whether an instant of one is the same instant in the other.
+  bool CountsLike(const Calendar& other) const {
+    return kind_ == other.kind_ || (kind_ <= Kind::kJulian && other.kind_ <= Kind::kJulian);
+  }
+
  private:
   enum class Kind : std::uint8_t { kMixed, kGregorian, kJulian, k365Days, k366Days, k360Days };
 

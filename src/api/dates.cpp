@@ -6,13 +6,12 @@
 
 #include "api/calendar.h"
 #include "api/coding.h"
+#include "api/coordinates.h"
 #include "base/range_set.h"
 #include "base/status.h"
 #include "grid/attribute_text.h"
 #include "grid/cell_types.h"
 #include "grid/reference.h"
-#include "log/catalog_rules.h"
-#include "log/declarations.h"
 #include "upwell/upwell.h"
 
 namespace upwell {
@@ -71,31 +70,13 @@ Result<TimeAxis> AxisOf(const ArraySpec& spec) {
   return TimeAxis{calendar, parsed, coding};
 }
 
-// As in netCDF, it is in the same group or in one above, but not past a group that holds the
-// dimension itself. One at the top level dates only the arrays beside it.
-Result<Array> OpenCoordinate(const Cluster& cluster, std::string name, const std::string& dim,
-                             const Snapshot* snapshot) {
-  if (Reference::Parse(name).id != 0) {
-    UPWELL_LET(listing, cluster.List(name, snapshot, 0));
-    name = listing.name;
-  }
-  const auto is_failure = [](const auto& result) {
-    return !result.ok() && result.code() != Code::kNotFound &&
-           result.code() != Code::kPermissionDenied;
-  };
-  for (std::string group = name;; group = ParentOf(group)) {
-    auto array = cluster.OpenArray(group.empty() ? dim : group + "/" + dim, snapshot);
-    if (array.ok() && array->info()->spec.dims == std::vector{dim}) return array;
-    if (is_failure(array)) return array;
-    if (group.empty()) break;
-    const auto own = cluster.List(group, snapshot, 0);
-    if (is_failure(own)) return own.status();
-    const bool is_group = own.ok() && own->groups.contains(group);
-    if (is_group && own->groups.at(group).contains(OwnStepsKey(dim))) break;
-    if (ParentOf(group).empty() && (is_group || group != name)) break;
-  }
+Result<Array> OpenCoordinate(const Cluster& cluster, const std::string& name,
+                             const std::string& dim, const Snapshot* snapshot) {
+  UPWELL_LET(found, FindCoordinate(cluster, name, dim, snapshot));
+  if (found && found->info()->spec.dims.size() == 1) return *found;
   return Error(Code::kInvalidArgument,
-               "'{}' has no coordinate '{}' that gives its steps' dates; use indices", name, dim);
+               "'{}' has no coordinate '{}' that gives its steps' dates; use indices",
+               PlainName(name), dim);
 }
 
 // Calls `visit(index, cell)` for each cell that was not dropped.
@@ -133,6 +114,11 @@ Result<RangeSet> UndatedSteps(const Array& coordinate, const ArrayInfo& info,
 }
 
 }  // namespace
+
+Result<std::pair<Calendar, Calendar::Units>> UnitsOfDates(const ArraySpec& coordinate) {
+  UPWELL_LET(axis, AxisOf(coordinate));
+  return std::pair(axis.calendar, axis.units);
+}
 
 Result<std::vector<std::string>> DatesIn(const ArrayInfo& coordinate,
                                          std::span<const std::byte> cells) {

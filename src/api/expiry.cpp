@@ -3,9 +3,11 @@
 #include <regex>
 
 #include "api/cluster_state.h"
+#include "api/coordinates.h"
 #include "api/dropping.h"
 #include "base/status.h"
 #include "client/catalog/freeing.h"
+#include "grid/reference.h"
 #include "log/catalog_rules.h"
 #include "log/cover.h"
 #include "log/declarations.h"
@@ -16,21 +18,17 @@ namespace {
 
 // An array is ordered by its first dimension by default, though that may be a map's rows or an
 // ensemble's members. This only ever refuses, and naming the dimension overrules it.
-bool OrdersByTime(const Cluster& cluster, const ArraySpec& spec) {
+Result<bool> OrdersByTime(const Cluster& cluster, const Listing& array, const Snapshot* snapshot) {
   static const auto& kTimes =
       *new std::regex(R"(t|dim_\d|.*(time|step|date|hour|day|month|year|lead|frame|record|iter).*)",
                       std::regex::icase);
+  const ArraySpec& spec = array.arrays.front().spec;
   if (spec.order == "time") return true;
-  if (const std::string group = ParentOf(spec.name); !group.empty()) {
-    const auto above = cluster.List(group, nullptr, 0);
-    if (above.ok() && above->groups.contains(group) &&
-        DeclarationsIn(above->groups.at(group)).steps == spec.order) {
-      return true;
-    }
-  }
+  UPWELL_LET(above, ListGroupAbove(cluster, array, snapshot));
+  if (above && DeclarationsIn(above->groups[above->name]).steps == spec.order) return true;
   return std::ranges::count(spec.dims, "time") == 0 &&
          (std::regex_match(spec.order, kTimes) ||
-          cluster.DatesOf(spec.name, spec.order, {0, 0}).ok());
+          cluster.DatesOf(array.reference, spec.order, {0, 0}).ok());
 }
 
 }  // namespace
@@ -57,8 +55,11 @@ Result<GroupSteps> Cluster::StepsOf(const std::string& group, const std::string&
   UPWELL_LET(listing, List(group, snapshot));
   auto steps = GroupSteps::Of(listing, dim);
   if (!steps.ok()) return Status(Code::kInvalidArgument, steps.status().message());
-  if (dim.empty() && steps->reference_.empty())
-    steps->dim_is_declared_ = OrdersByTime(*this, steps->ordered_.front().spec);
+  if (dim.empty() && steps->reference_.empty() && listing.arrays.size() == 1) {
+    UPWELL_LET(is_time, OrdersByTime(*this, listing, snapshot));
+    steps->dim_is_declared_ = is_time;
+  }
+  if (snapshot == nullptr) steps->cluster_ = std::make_shared<Cluster>(*this);
   return steps;
 }
 
@@ -104,10 +105,11 @@ Result<Transaction> Cluster::PlanDropDates(const std::string& name, const std::s
   Transaction transaction;
   UPWELL_TRY(steps.Drop(0, 0, transaction));
   for (const auto& [group, arrays] : steps.Series()) {
-    UPWELL_LET(found, FindDates(group, steps.dim(), first, last));
+    const std::string array = Reference{group, arrays.front()->id}.Text();
+    UPWELL_LET(found, FindDates(array, steps.dim(), first, last));
     // A coordinate further up may be another series' altogether.
     const std::int64_t length = arrays.front()->spec.shape[arrays.front()->order_dim];
-    if (DatesOf(group, steps.dim(), {length - 1, length}).code() == Code::kOutOfRange &&
+    if (DatesOf(array, steps.dim(), {length - 1, length}).code() == Code::kOutOfRange &&
         length > 0) {
       return Error(Code::kInvalidArgument, "'{}' has more steps than dates; use indices", group);
     }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "api/dropping.h"
+#include "api/member_steps.h"
 #include "base/limits.h"
 #include "base/range_set.h"
 #include "base/status.h"
@@ -235,17 +236,38 @@ void GroupSteps::Grow(std::int64_t length, Transaction& transaction) const {
   }
 }
 
-void GroupSteps::Publish(std::int64_t step, Transaction& transaction) const {
-  for (const ArrayInfo& array : ordered_) {
-    transaction.edits.emplace_back(
-        edit::Publish{array.id, step, 1, publication_->Follows(array.id)});
-  }
+Result<std::map<std::string, Range>> GroupSteps::InEachRun(const Range& steps,
+                                                           const Transaction& transaction) const {
+  std::map<std::string, Range> same;
+  for (const ArrayInfo& array : ordered_) same[publication_->RunOf(array.id)] = steps;
+  // The log refuses the steps that no array can have.
+  const bool are_some =
+      steps.start >= 0 && steps.start < steps.stop && steps != Range{0, kMaxExtent};
+  if (same.size() <= 1 || !cluster_ || !are_some) return same;
+  UPWELL_LET(found, StepsInMembers(*cluster_, *this, steps, transaction));
+  found.merge(same);
+  return found;
 }
 
-void GroupSteps::Unpublish(std::int64_t step, Transaction& transaction) const {
+Status GroupSteps::Publish(std::int64_t step, Transaction& transaction) const {
+  step = std::min(step, kMaxExtent);
+  UPWELL_LET(by_run, InEachRun({step, step + 1}, transaction));
   for (const ArrayInfo& array : ordered_) {
-    transaction.edits.emplace_back(edit::Unpublish{array.id, step});
+    const Range& steps = by_run.at(publication_->RunOf(array.id));
+    if (steps.count() == 0) continue;
+    transaction.edits.emplace_back(
+        edit::Publish{array.id, steps.start, steps.count(), publication_->Follows(array.id)});
   }
+  return {};
+}
+
+Status GroupSteps::Unpublish(std::int64_t step, Transaction& transaction) const {
+  UPWELL_LET(by_run, InEachRun({step, kMaxExtent}, transaction));
+  for (const ArrayInfo& array : ordered_) {
+    transaction.edits.emplace_back(
+        edit::Unpublish{array.id, by_run.at(publication_->RunOf(array.id)).start});
+  }
+  return {};
 }
 
 std::map<std::string, std::vector<const ArrayInfo*>> GroupSteps::Series() const {
@@ -290,10 +312,13 @@ Status GroupSteps::Drop(std::int64_t start, std::int64_t stop, Transaction& tran
   const auto series = Series();
   std::int64_t longest = 0;
   for (const ArrayInfo& array : ordered_) longest = std::max(longest, LengthOf(array, dim_));
+  UPWELL_LET(by_run, InEachRun({start, stop}, transaction));
   for (const auto& [group, arrays] : series) {
+    const Range& own = by_run.at(publication_->RunOf(arrays[0]->id));
     // A member may be shorter than the others. Past them all, the log refuses the drop.
-    const std::int64_t end = stop <= longest ? std::min(stop, LengthOf(*arrays[0], dim_)) : stop;
-    if (start < end || end == stop) AddDrops(arrays, start, end, transaction);
+    const std::int64_t end =
+        own.stop <= longest ? std::min(own.stop, LengthOf(*arrays[0], dim_)) : own.stop;
+    if (own.start < end || end == own.stop) AddDrops(arrays, own.start, end, transaction);
   }
   return {};
 }

@@ -31,7 +31,7 @@ Status Publish(const Cluster& cluster, const Arguments& arguments) {
   UPWELL_LET(step, StepOf(arguments));
   UPWELL_LET(steps, StepsOf(cluster, arguments));
   Transaction transaction;
-  steps.Publish(step, transaction);
+  UPWELL_TRY(steps.Publish(step, transaction));
   return cluster.Commit(transaction);
 }
 

@@ -30,7 +30,7 @@ Status Delete(const Cluster& cluster, const Arguments& arguments) {
     return Error(Code::kInvalidArgument, "{:?} is a group of {}; add --recursive to delete them",
                  name, Count(listing.arrays.size(), "array"));
   }
-  return Free(cluster, arguments, Transaction{.edits = {edit::Remove{name}}});
+  return Free(cluster, arguments, Transaction{.edits = {edit::Remove{listing.reference}}});
 }
 
 // On an axis of dates, 2016, 201601 and 20160106 may each be a date or an index.

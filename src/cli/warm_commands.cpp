@@ -11,6 +11,7 @@
 #include "client/cluster/metadata.h"
 #include "config/quantity.h"
 #include "grid/cuts.h"
+#include "grid/reference.h"
 #include "log/encoding.h"
 #include "node/operator/inspect_methods.h"
 #include "report/health.h"
@@ -37,13 +38,14 @@ Result<Boxes> ParseBoxes(const Cluster& cluster, const Arguments& arguments) {
   std::set<std::string> dims;
   for (const ArrayInfo& array : steps.ordered()) {
     const ArraySpec& spec = array.spec;
+    const std::string name = Reference{spec.name, array.id}.Text();
     Box box;
     for (const std::string& dim : spec.dims) {
       const std::int64_t extent = spec.shape[box.rank()];
-      UPWELL_LET(range, Blame(dim == steps.dim() ? "--time" : "--region",
-                              limits.contains(dim)
-                                  ? ParseSteps(cluster, spec.name, dim, extent, limits.at(dim))
-                                  : Range{0, extent}));
+      UPWELL_LET(range,
+                 Blame(dim == steps.dim() ? "--time" : "--region",
+                       limits.contains(dim) ? ParseSteps(cluster, name, dim, extent, limits.at(dim))
+                                            : Range{0, extent}));
       box.push_back(range);
       dims.insert(dim);
     }

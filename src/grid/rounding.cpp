@@ -13,13 +13,6 @@
 namespace upwell {
 namespace {
 
-// Zero unless it is a float.
-int FractionBitsOf(std::string_view dtype) {
-  if (dtype == "float16") return 10;
-  if (dtype == "float32") return 23;
-  return dtype == "float64" ? 52 : 0;
-}
-
 std::uint64_t BitsOf(std::string_view cell) {
   std::uint64_t bits = 0;
   std::memcpy(&bits, cell.data(), cell.size());
@@ -35,6 +28,12 @@ auto RankOf(Bits bits) {
 }
 
 }  // namespace
+
+int FractionBitsOf(std::string_view dtype) {
+  if (dtype == "float16") return 10;
+  if (dtype == "float32") return 23;
+  return dtype == "float64" ? 52 : 0;
+}
 
 Status CheckKeptBits(const ArraySpec& spec) {
   if (!spec.keep_bits) return {};

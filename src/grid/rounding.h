@@ -11,6 +11,9 @@
 
 namespace upwell {
 
+// Zero unless it is a float.
+int FractionBitsOf(std::string_view dtype);
+
 // Whether the spec's type can keep that many bits, if it names any.
 Status CheckKeptBits(const ArraySpec& spec);
 

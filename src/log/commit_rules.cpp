@@ -130,9 +130,10 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
     UPWELL_LET(box, DecodeBox(part.box()));
     UPWELL_TRY(array->Admits(box));
     UPWELL_TRY(rounded_.Check(state.level, *array, part));
-    if (is_ticket &&
-        (number == 0 || staged.parts(static_cast<int>(number) - 1).array() != part.array()))
-      UPWELL_TRY(RoundedWriteChecker::CheckTicket(began_, *array, part));
+    if (number == 0 || staged.parts(static_cast<int>(number) - 1).array() != part.array()) {
+      UPWELL_TRY(RoundedWriteChecker::CheckSparesLimits(state.level, *array, part));
+      if (is_ticket) UPWELL_TRY(RoundedWriteChecker::CheckTicket(began_, *array, part));
+    }
     if (array->original != ArrayId{})
       UPWELL_TRY(CheckClaimed(catalog, *array, box, staged.claim_key()));
     const Cuts cuts(*array->layout, box);

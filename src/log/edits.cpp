@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/bytes.h"
 #include "base/limits.h"
 #include "base/status.h"
 #include "grid/spec.h"
@@ -527,6 +528,9 @@ class Editor {
                            .owner = change_.author().user(),
                            .release_key = edit.release_key(),
                            .time_us = state_.history.now_us};
+    // Its id comes from the key, which a client of 0.4.0 gives only to unnamed ones.
+    if (snapshot.release_key == 0 && state_.level >= Level::kRelease06)
+      snapshot.release_key = Checksum(std::to_string(change_.id_high()), change_.id_low());
     if (state_.level < Level::kRelease02) {
       snapshot.copy = CopyOf(target);
       snapshot_bytes_ += snapshot.copy->charge_bytes();

@@ -10,6 +10,7 @@
 #include "log/level4/conversion.h"
 #include "log/membership.h"
 #include "log/references.h"
+#include "log/rounding_rules.h"
 #include "log/state.h"
 
 namespace upwell {
@@ -59,6 +60,7 @@ void RaiseLevel(LogState& state, Level level) {
     UncoverAllAttached(state);
   }
   if (old < Level::kRelease05 && level >= Level::kRelease05) level4::ConvertCatalog(state);
+  if (old < Level::kRelease06 && level >= Level::kRelease06) StopRoundingExactArrays(state);
 }
 
 Status CheckKindExists(const pb::Record& record, Level level) {

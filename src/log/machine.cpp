@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 #include "grid/cuts.h"
+#include "log/append_rules.h"
 #include "log/edits.h"
 #include "log/encoding.h"
 #include "log/history_clock.h"
@@ -246,6 +247,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   const Catalog* written = edited ? &edited->catalog : state_.catalog.get();
   if (edited && edited->before_expiry) written = &*edited->before_expiry;
   UPWELL_LET(checked, checker_.Check(state_, *written, change));
+  if (edited) UPWELL_TRY(CheckAppendedRuns(state_, *written, change, *checked));
   const Reverted* reverted = edited && edited->reverted ? &*edited->reverted : nullptr;
   if (reverted != nullptr) checked = &(revert_write_ = WithParts(*checked, reverted->clears));
   // A revert has given its arrays the marks that they had.

@@ -95,6 +95,18 @@ bool MustStayExact(const Catalog& catalog, const ArrayEntry& array) {
   return ExactArrays(catalog).Contains(array);
 }
 
+void StopRoundingExactArrays(LogState& state) {
+  Catalog catalog = *state.catalog;
+  ExactArrays exact(*state.catalog);
+  for (const auto& [id, array] : state.catalog->arrays) {
+    if (!array->spec.keep_bits || array->original != ArrayId{} || !exact.Contains(*array)) continue;
+    auto entry = std::make_shared<ArrayEntry>(*array);
+    entry->spec.keep_bits = FractionBitsOf(entry->spec.dtype);
+    catalog.Put(std::move(entry));
+  }
+  state.catalog = std::make_shared<const Catalog>(std::move(catalog));
+}
+
 Status CheckRoundedArrays(const LogState& state, const Catalog& after,
                           const std::set<ArrayId>& edited) {
   if (state.level < Level::kRelease05) return {};
@@ -147,6 +159,18 @@ Status RoundedWriteChecker::CheckTicket(Version began, const ArrayEntry& array,
                                         const pb::Part& part) {
   return part.spared_markers().empty() && array.marked_at > began ? RoundedTooEarly(array)
                                                                   : Status();
+}
+
+Status RoundedWriteChecker::CheckSparesLimits(Level level, const ArrayEntry& array,
+                                              const pb::Part& part) {
+  if (level < Level::kRelease06 || !array.spec.keep_bits || array.original != ArrayId{} ||
+      !part.spared_markers().empty() || SparedIn(array).limits.empty()) {
+    return {};
+  }
+  return Error(Code::kInvalidArgument,
+               "this client may round cells of '{}' past its limits of valid values, so nothing "
+               "was committed; upgrade the client",
+               array.spec.name);
 }
 
 }  // namespace upwell

@@ -72,8 +72,11 @@ Transaction StepStatesOf(const ArrayEntry& array, const ArrayEntry& copy) {
   }
   for (const Range& run : array.published.Ranges())
     marks.edits.emplace_back(edit::Publish{id, run.start, run.count()});
-  for (const Range& run : array.dropped.Ranges())
-    marks.edits.emplace_back(edit::Drop{id, run.start, run.stop});
+  // A window of level 4 may have dropped steps past the array's end.
+  for (const Range& run : array.dropped.Ranges()) {
+    if (run.start < length)
+      marks.edits.emplace_back(edit::Drop{id, run.start, std::min(run.stop, length)});
+  }
   return marks;
 }
 
@@ -293,6 +296,13 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
   if (groups.empty() && arrays.empty()) {
     co_return Error(Code::kNotFound,
                     "the backup has no array or group '{}'; `upwell backup --list` names them",
+                    name);
+  }
+  // The rise to level 5 infers the members of every group, whatever it has declared.
+  if (!is_declared && point.level >= Level::kRelease05 && groups.size() > 1) {
+    co_return Error(Code::kInvalidArgument,
+                    "'{}' has inner groups, and a node of this cluster is too old to keep what it "
+                    "has declared about them; upgrade all nodes first, or restore each by itself",
                     name);
   }
   UPWELL_CO_TRY(

@@ -9,6 +9,8 @@ from stateful.c_client import CClient, Refused, _Box
 from test_inner_groups import MONTHS, assert_untouched, by_hand
 from test_steps import new_run
 
+import upwell
+
 
 @pytest.fixture
 def append(store):
@@ -87,3 +89,40 @@ def test_a_time_under_another_name_relabels_its_step(store, name, append):
     run.unpublish(0)
     append(run, 0, 0, {"valid": 9})
     assert run["valid"][0] == 9 and np.isnan(run["sst"][0]).all()
+
+
+@pytest.mark.parametrize("nest_has", ["nothing", "its times", "a withdrawn step"])
+def test_no_part_publishes_a_nest_that_none_has_written(store, name, append, nest_has):
+    run = new_run(store, name, ())
+    nest = new_run(run, "nest", [6] * (nest_has == "a withdrawn step"))
+    nest.unpublish(0)
+    if nest_has == "its times":
+        nest.resize(time={"time": [6]})
+    run.set_members("nest")
+    with store.prepare() as part:
+        for array in (run["time"], run["sst"]):
+            part.resize(array, time=1)
+        part.write(run["sst"], 0, 6)
+    with pytest.raises(Refused, match="nest"):
+        append(run, 0, 6, tickets=[part.ticket])
+    assert (run["sst"].latest(), nest.latest()) == (None, None)
+
+
+def test_a_transaction_takes_only_handles_of_its_own_cluster(store, name):
+    new_run(store, name, ())
+    with upwell.local_cluster(nodes=2) as apart, contextlib.ExitStack() as cleanup:
+        own, same, other = (
+            cleanup.enter_context(contextlib.closing(CClient(address)))
+            for address in (store.address, f"{store.address},{store.address}", apart.address)
+        )
+        calls = [
+            ("transaction_publish", own.open_array(f"{name}/sst", cleanup), 0),
+            ("transaction_append", own.open_group(name, cleanup), 0, 6.0),
+        ]
+        changes = [client._make("transaction_begin", client.cluster) for client in (same, other)]
+        for change in changes:
+            cleanup.callback(own._library.upwell_transaction_close, change)
+        for call, *arguments in calls:
+            own.call(call, changes[0], *arguments)
+            with pytest.raises(Refused, match="another cluster"):
+                own.call(call, changes[1], *arguments)

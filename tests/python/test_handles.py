@@ -1,12 +1,17 @@
 """A handle means one array or group for life, whatever becomes of its name."""
 
+import contextlib
 import pickle
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 import xarray as xr
 
 import upwell
+from upwell._commit import commit
+from upwell._session import Session
 
 
 def days(value, start="2030-01-01", count=2):
@@ -126,3 +131,70 @@ def test_the_handle_through_which_a_group_is_replaced_has_the_new_one(store, nam
     assert mine["v"][0, 0] == 5
     with pytest.raises(upwell.NotFound):
         other["v"]
+
+
+@contextlib.contextmanager
+def trading_names(store, one, other):
+    """Each commit swaps the two, so both names always exist."""
+
+    def trade(draft):
+        for old, new in ((one, f"{one}-"), (other, one), (f"{one}-", other)):
+            draft.edits.rename(old, new, False)
+
+    def keep_trading():
+        while not done.wait(0.002):
+            commit(store._session, trade)
+
+    done = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        trading = pool.submit(keep_trading)
+        try:
+            yield
+        finally:
+            done.set()
+        trading.result()
+
+
+def test_dates_are_those_of_the_handles_own_group_during_renames(store, name, mine):
+    upwell.to_upwell(days(2, "2029-12-31"), store.url(f"{name}/older"))
+    array, last_day = mine["v"], days(1).v[1:]
+    with trading_names(store, f"{name}/latest", f"{name}/older"):
+        for _ in range(60):
+            mine.drop(time="2030-01-01")
+            array.drop(time="2030-01-01")
+            array[1:] = last_day
+    assert array.dropped == [range(1)]
+
+
+def test_stored_weights_are_found_during_renames(store, name, mine):
+    store.create_group(f"{name}/empty")
+    array, weights = mine["v"], mine.create_array("area", 3, "f8", dims="x", fill_value=2)
+    weights[:] = 3
+    with trading_names(store, f"{name}/latest", f"{name}/empty"):
+        for _ in range(40):
+            assert array.reduce("sum", "x", weights=weights).tolist() == [9, 9]
+            array.retain(5)
+
+
+def test_the_attributes_of_what_is_gone_do_not_read_as_absent(store, name, mine):
+    handles = mine, mine["v"]
+    store.delete(f"{name}/latest")
+    for attrs in (handle.attrs for handle in handles):
+        for ask in (attrs.get, attrs.pop, attrs.setdefault):
+            with pytest.raises(upwell.NotFound):
+                ask("scale_factor", 1)
+        with pytest.raises(upwell.NotFound):
+            attrs.clear()
+    for names in (mine, mine.attrs):
+        with pytest.raises(upwell.NotFound):
+            assert "v" in names
+
+
+def test_an_array_that_appears_while_it_is_opened_is_an_array(store, name, monkeypatch):
+    def come_just_too_late(*_):
+        monkeypatch.undo()
+        store.create_array(name, 3, "i4")
+        raise upwell.NotFound(name)
+
+    monkeypatch.setattr(Session, "open_array", come_just_too_late)
+    assert store[name][:].tolist() == [0, 0, 0]

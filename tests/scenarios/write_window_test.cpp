@@ -1,5 +1,6 @@
 // A request to commit that was delayed past the write window, by committers that saw little of it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
@@ -169,6 +170,33 @@ TEST_F(DelayedCommit, ThatIsHeldInsideTheLogStoreCannotLandAfterARead) {
   ResumeAll();
   scenario.world.RunFor(10s);
   EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_TOO_OLD);
+}
+
+// This is a known issue, so its last check is expected to fail.
+TEST_F(DelayedCommit, ThatIsAlsoHeldInsideTheLogStoreCannotLandAfterARead) {
+  Machine& other = scenario.cluster.machines[(scenario.Committer().index + 1) % 3];
+  scenario.world.RunFor(kWindow * 3 / 4);
+  Send();
+  Service::Conditions& log = scenario.cluster.log.conditions;
+  log = {.away = true, .late_chance = 1, .lateness = {kWindow / 2 + 3s, kWindow / 2 + 3s}};
+  scenario.Release();
+  scenario.world.RunFor(20ms);
+  PauseAll();
+  log = {};
+  scenario.world.RunFor(kWindow / 2);
+  other.process->Resume();
+  scenario.world.RunFor(1s);
+  pb::DescribeRequest request;
+  request.set_name("late");
+  Caller caller(scenario.world.runtime(), {});
+  EXPECT_EQ(scenario.world.Run(caller.Call<DescribeMethod>(other.address, request, kNever)).code(),
+            Code::kNotFound);
+  scenario.world.RunFor(3s);
+  ResumeAll();
+  scenario.world.RunFor(10s);
+  const Code later =
+      scenario.world.Run(caller.Call<DescribeMethod>(other.address, request, kNever)).code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later, Code::kNotFound), "kNotFound");
 }
 
 TEST_F(DelayedCommit, OfTicketsIsAskedForAgainByAWriterThatStillWaits) {

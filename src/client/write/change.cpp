@@ -65,6 +65,7 @@ struct WrittenArray {
   std::shared_ptr<const Layout> layout;
   std::int64_t first_kept_step = 0;
   Rounding rounding = {};
+  bool keeps_all_bits = false;  // Which spares all that the rounding would.
 };
 
 // A second layout gets cells that were rounded for its original.
@@ -96,10 +97,10 @@ Task<Result<WrittenArray>> CheckArray(Client& client, const Transaction& transac
   for (const Range& run : WithdrawnSteps(entry).Ranges())
     entry.dropped.Remove(run.start, std::min(run.stop, expired));
   UPWELL_CO_TRY(CheckWrites(transaction, grown, writes, entry, goal));
-  co_return WrittenArray{known->layout(), expired,
-                         Rounds(entry) && !transaction.keeps_all_bits
-                             ? RoundingAfter(transaction, id, known->facts()->info.spec)
-                             : Rounding()};
+  co_return WrittenArray{
+      known->layout(), expired,
+      Rounds(entry) ? RoundingAfter(transaction, id, known->facts()->info.spec) : Rounding(),
+      transaction.keeps_all_bits};
 }
 
 // Leaves out the cells of expired steps.
@@ -107,7 +108,7 @@ void AddWrite(const BoxWrite& write, const WrittenArray& array, PlannedChange& c
   PlannedChange::Part part{.layout = array.layout,
                            .box = write.box,
                            .cells = write.cells.data(),
-                           .rounding = array.rounding};
+                           .rounding = array.keeps_all_bits ? Rounding() : array.rounding};
   if (Range& steps = part.box[array.layout->order_dim]; steps.start < array.first_kept_step) {
     steps = Clip(steps, array.first_kept_step, steps.stop);
     if (steps.count() == 0) return;

@@ -107,6 +107,21 @@ TEST_F(OldClients, AMemberThatEndsItsWindowKeepsItsNewVariablesToo) {
   EXPECT_EQ(Dropped("e/b/v"), 8);
 }
 
+TEST_F(OldClients, TheirSnapshotsOfOneNameAndVersionHaveDifferentIds) {
+  const LogState copy = state();
+  std::set<std::uint64_t> keys;
+  for (int run = 0; run < 2; ++run) {
+    machine.Restore(copy);
+    pb::Record record = NewChange();
+    pb::Edit::TakeSnapshot& take = *record.mutable_change()->add_edits()->mutable_take_snapshot();
+    take.set_name("training");
+    take.set_lasting(true);
+    Accept(record);
+    keys.insert(state().catalog->snapshots.at("training")->release_key);
+  }
+  EXPECT_EQ(keys.size(), 2);
+}
+
 TEST_F(OldClients, ADropOverANestIsRefusedUnlessThatIsAMember) {
   for (const char* name : {"g/time", "g/v", "g/nest/time", "g/nest/v"}) Create(name, 3);
   const auto drop = [this] {

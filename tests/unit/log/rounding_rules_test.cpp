@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "log/level.h"
 #include "log/prepared.h"
 #include "unit/log/test_log.h"
 
@@ -117,6 +118,20 @@ TEST_P(RoundingRules, TimesAndBoundsStayExact) {
   EXPECT_EQ(Set(rounded, "units", R"("days since 1850-01-01")").code(), Verdict());
 }
 
+TEST_P(RoundingRules, AWriterThatSparesNoLimitsIsRefused) {
+  ASSERT_TRUE(Set(rounded, "valid_min", "-1.8").ok());
+  EXPECT_EQ(Write(Rounding()).ok(), GetParam() < Level::kRelease06);
+  spec.attributes = {{"valid_min", "-1.8"}};
+  EXPECT_EQ(CommitTicket(Rounding(spec), "long_name", R"("sea")").message(), "");
+}
+
+TEST_P(RoundingRules, TimesThatWereRoundedKeepAllBitsAfterAnUpgrade) {
+  const bool holds_times = Set(rounded, "units", R"("days since 1850-01-01")").ok();
+  LogState raised = state();
+  RaiseLevel(raised, Level::kRelease06);
+  EXPECT_EQ(raised.catalog->Find(rounded)->spec.keep_bits, holds_times ? 23 : 8);
+}
+
 TEST_P(RoundingRules, AnyTextMayStandInAnAttribute) {
   const std::string deep = std::string(100'000, '[') + "1" + std::string(100'000, ']');
   for (const char* key : {"valid_min", "missing_value", "units", "bounds"}) {
@@ -128,7 +143,9 @@ TEST_P(RoundingRules, AnyTextMayStandInAnAttribute) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, RoundingRules, ::testing::Values(Level::kRelease04, Level::kRelease05));
+INSTANTIATE_TEST_SUITE_P(, RoundingRules,
+                         ::testing::Values(Level::kRelease04, Level::kRelease05,
+                                           Level::kRelease06));
 
 }  // namespace
 }  // namespace upwell

@@ -95,8 +95,8 @@ class Driver {
     if (name == "retain") return steps.Retain(call[2], transaction);
     if (name == "drop") return steps.Drop(call[2], call[3], transaction);
     if (name == "resize") steps.Grow(call[2], transaction);
-    if (name == "publish") steps.Publish(call[2], transaction);
-    if (name == "unpublish") steps.Unpublish(call[2], transaction);
+    if (name == "publish") return steps.Publish(call[2], transaction);
+    if (name == "unpublish") return steps.Unpublish(call[2], transaction);
     if (name == "latest" && steps.latest()) reply["answer"] = *steps.latest();
     if (name == "write") {
       const ArrayInfo& array = steps.ordered().front();

@@ -1,0 +1,19 @@
+// Which steps of each member are meant by a step of their group.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "upwell/upwell.h"
+
+namespace upwell {
+
+// By run, for those in which `steps` lie at other indices. A step of the group's own run stands for
+// a member's steps after the time of the step before it, up to its own time. It fails if members go
+// at different rates, and the group has no such times. A `stop` of `kMaxExtent` is no end. It sees
+// the times that the transaction appends.
+Result<std::map<std::string, Range>> StepsInMembers(const Cluster& cluster, const GroupSteps& group,
+                                                    const Range& steps,
+                                                    const Transaction& transaction);
+
+}  // namespace upwell

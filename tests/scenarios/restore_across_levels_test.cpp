@@ -1,0 +1,81 @@
+// Restores between clusters whose logs are at different levels.
+#include <gmock/gmock.h>
+
+#include "client/cluster/metadata.h"
+#include "client/write/write.h"
+#include "log/declarations.h"
+#include "recovery/backup.h"
+#include "recovery/restore.h"
+#include "scenarios/scenario.h"
+
+namespace upwell::sim {
+namespace {
+
+class ClusterAtLevel {
+ public:
+  explicit ClusterAtLevel(Level level) : scenario_(OptionsAt(level)) {}
+
+  void Apply(std::vector<Edit> edits) {
+    const Transaction transaction{.edits = std::move(edits)};
+    EXPECT_EQ(world_.Run(Commit(client_, transaction)).status().message(), "");
+  }
+  ArrayInfo InfoOf(const std::string& name) {
+    return world_.Run(List(client_, name))->arrays.at(0);
+  }
+  std::uint64_t Create(const std::string& name, std::int64_t steps) {
+    Apply(
+        {edit::CreateArray{{.name = name, .shape = {steps}, .dtype = "int32", .dims = {"time"}}}});
+    return InfoOf(name).id;
+  }
+  void BackUp() { EXPECT_EQ(world_.Run(upwell::BackUp(client_, backup_)).status().message(), ""); }
+  Status Restore(const std::string& name) {
+    return world_.Run(upwell::Restore(client_, backup_, name, "copy", {})).status();
+  }
+  auto& objects() { return backup_.objects; }
+
+ private:
+  static NodeOptions OptionsAt(Level level) {
+    NodeOptions options = Scenario::Nodes(3);
+    options.release = {.level = level};
+    return options;
+  }
+
+  Scenario scenario_;
+  World& world_ = scenario_.world;
+  Client& client_ = scenario_.testbed.client;
+  SimArchive backup_{world_};
+};
+
+TEST(RestoreAcrossLevels, TakesAnArrayWhoseWindowHasPassedItsEnd) {
+  ClusterAtLevel old(Level::kRelease04);
+  const std::uint64_t fast = old.Create("e/m0/v", 3);
+  const std::uint64_t slow = old.Create("e/m1/v", 3);
+  old.Apply({edit::Publish{fast, 0, 3}, edit::Publish{slow, 0, 3}});
+  const std::uint64_t late = old.Create("e/m1/late", 3);
+  old.Apply(
+      {edit::SetAttributes{.group = "e", .set = {{kSharedWindowKey, SharedWindow(2, "time")}}},
+       edit::Retain{fast, 2, true}, edit::Retain{late, 2, true}});
+  old.Apply({edit::Resize{fast, {9}}, edit::Publish{fast, 3, 6}});
+  ASSERT_THAT(old.InfoOf("e/m1/late").dropped, testing::ElementsAre(Range{0, 7}));
+  old.BackUp();
+  ASSERT_EQ(old.Restore("e").message(), "");
+  EXPECT_THAT(old.InfoOf("copy/m1/late").dropped, testing::ElementsAre(Range{0, 3}));
+}
+
+TEST(RestoreAcrossLevels, GivesNoDeclaredMembersToAClusterThatWouldInferOthers) {
+  decltype(SimArchive::objects) objects;
+  {
+    ClusterAtLevel source(kNewestLevel);
+    for (const char* name : {"e/m0/v", "e/normals/v"}) source.Create(name, 3);
+    source.Apply({edit::SetMembers{"e", {"m*"}}});
+    source.BackUp();
+    objects = source.objects();
+  }
+  ClusterAtLevel old(Level::kRelease04);
+  old.objects() = objects;
+  EXPECT_THAT(old.Restore("e").message(), testing::HasSubstr("upgrade"));
+  EXPECT_EQ(old.Restore("e/m0").message(), "");
+}
+
+}  // namespace
+}  // namespace upwell::sim
