@@ -9,7 +9,7 @@ and yesterday's was deleted.
 withdrawn time for written, and then cleared it.
 
 **Fix.** From level 6 on, `CheckAppendedRuns` judges the whole commit, whichever client made it. It refuses a published step whose time is unwritten. Times may be stored ahead, so it also
-refuses a run that gets no cells while another run of its group does.
+refuses a member that gets no cells while another run of its group does.
 
 **Cost.** One pass over the edits of each commit, and over the boxes of one that appends to several runs.
 

@@ -88,12 +88,15 @@ Status CheckAppendedRuns(const LogState& state, const Catalog& after, const pb::
     if (run.has_cells) given_cells.insert(run.coverers.begin(), run.coverers.end());
   }
   for (const auto& [key, run] : runs) {
-    const auto has_some = [&](const std::string& group) { return given_cells.contains(group); };
+    const std::string& holder = key.first;
+    const auto has_some = [&](const std::string& group) {
+      return group != holder && given_cells.contains(group);
+    };
     if (!run.publishes || run.has_cells || std::ranges::none_of(run.coverers, has_some)) continue;
     return Error(Code::kInvalidArgument,
                  "the append would publish a step of '{}' that has no cells; write them in the "
                  "same transaction, or publish each array by itself",
-                 key.first);
+                 holder);
   }
   return {};
 }

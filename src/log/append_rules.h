@@ -7,8 +7,8 @@
 namespace upwell {
 
 // From level 6 on, refuses an append to several runs that publishes a step of one of them without
-// its time, or without any cells while another run of its group has some. `after` has the change's
-// edits, and `state` does not.
+// its time, or of a member without any cells while another run of its group has some. `after` has
+// the change's edits, and `state` does not.
 Status CheckAppendedRuns(const LogState& state, const Catalog& after, const pb::Change& change,
                          const CommittedWrite& write);
 

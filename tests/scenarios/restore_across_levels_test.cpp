@@ -27,7 +27,10 @@ class ClusterAtLevel {
         {edit::CreateArray{{.name = name, .shape = {steps}, .dtype = "int32", .dims = {"time"}}}});
     return InfoOf(name).id;
   }
-  void BackUp() { EXPECT_EQ(world_.Run(upwell::BackUp(client_, backup_)).status().message(), ""); }
+  void BackUp() {
+    world_.Run(scenario_.testbed.Flush());
+    EXPECT_EQ(world_.Run(upwell::BackUp(client_, backup_)).status().message(), "");
+  }
   Status Restore(const std::string& name) {
     return world_.Run(upwell::Restore(client_, backup_, name, "copy", {})).status();
   }

@@ -25,7 +25,9 @@ class CClient:
     def __init__(self, address):
         package = Path(upwell.__file__).parent
         places = (package / "lib", package.parents[1] / "build")  # Of a wheel, and of a checkout.
-        self._library = ctypes.CDLL(next(p for d in places for p in d.glob("libupwell.so*")))
+        self._library = ctypes.CDLL(
+            next(p for d in places for p in sorted(d.glob("libupwell.so*")))
+        )
         self._library.upwell_error.restype = ctypes.c_char_p
         self.cluster = self._make("connect", address, 0.0)
 
