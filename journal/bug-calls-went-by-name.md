@@ -10,6 +10,6 @@
 | `attrs.get` and `in` said "absent" for a handle whose array was gone. | `NotFound` is a `KeyError`, which `Mapping` catches. | They raise it. |
 | An array that appeared during `open` came as a `Group`. | The second answer was taken for a group. | It looks at that answer. |
 
-**Cost.** Finding an array's coordinate takes two more requests for each group on the way. TIMES
+**Cost.** Finding an array's coordinate takes two more requests for each group on the way. On a busy machine, in turn with 0.5.0 and three times each, a tiny write of labelled values took 28 to 44 ms, against 26 to 37.
 
 **Tests.** The last four of `tests/python/test_handles.py`, and `test_a_transaction_takes_only_handles_of_its_own_cluster`.

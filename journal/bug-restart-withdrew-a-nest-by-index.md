@@ -17,6 +17,7 @@
 
 `latest`, `wait` and windows still count indices, since the log reads no cells. Each member keeps at least its window's number of its own steps.
 
-**Cost.** These calls read each member's coordinate. TIMES
+**Cost.** These calls read each member's coordinate. On a busy machine, in turn with 0.5.0 and three times each, `publish` on 51 members of 10 variables took 67 to 118 ms, against 68 to 80.
+On 3 members it took 11 to 17 ms, against 11 to 14.
 
 **Tests.** `tests/python/test_nests.py`.

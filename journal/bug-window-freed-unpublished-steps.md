@@ -25,6 +25,7 @@ moves the window, and a reverted array gets what the groups above have declared.
 a neighbour's steps.
 
 **Cost.** A commit that may move a group's window reads the attributes of all of the group's arrays. A window from 0.4.0 also waits for
-the members that were inferred, which may be a climatology. `status` names it until `set_members` is called.
+the members that were inferred, which may be a climatology. `status` names it until `set_members` is called. On a busy machine, in turn with 0.5.0 and three times each,
+a step of 51 members with 10 variables under a window took 1.35 to 1.68 s, against 1.28 to 1.66. With 3 members it took 67 to 94 ms, against 77 to 81.
 
 **Tests.** `tests/python/test_published.py`, and the model in `tests/python/stateful/declared`, which had the same mistake.
