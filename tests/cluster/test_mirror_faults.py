@@ -60,3 +60,20 @@ def test_a_mirror_is_set_back_only_on_request(cluster, tmp_path, undoing):
     upwell.mirror_files(run, copy, recheck=True)
     assert not of_copy(copy)["sst"][1].any()
     upwell.mirror_files(run, copy)
+
+
+def test_coordinates_that_a_user_may_not_read_stay_in_the_copy(cluster, tmp_path, caplog):
+    run = new_run(cluster.connect(), "run", 0)
+    for name in "ab":
+        run.create_array(f"nest/{name}", 1, "f4", dims="time")
+    cluster.run("user", "add", "ana", "--out", tmp_path / "ana", "--read", "run/nest")
+    nest = cluster.connect(credentials=tmp_path / "ana")["run/nest"]
+    upwell.mirror_files(run["nest"], tmp_path / "whole")
+    with pytest.raises(upwell.PermissionDenied, match="'time' from a group"):
+        upwell.mirror_files(nest, tmp_path / "whole")
+    assert "time" in of_copy(tmp_path / "whole")
+    upwell.mirror_files(nest, tmp_path / "bare")
+    assert "lacks any coordinates" in caplog.text
+    run.delete("nest/a")
+    upwell.mirror_files(nest, tmp_path / "bare")
+    assert "a" not in of_copy(tmp_path / "bare")

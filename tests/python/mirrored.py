@@ -130,7 +130,7 @@ def watched(kill_at=None):
         keys.append(key)
 
     def before(real):
-        return lambda self, key, *more: note(key) or real(self, key, *more)
+        return lambda self, key, *more, **named: note(key) or real(self, key, *more, **named)
 
     def each(real):
         return lambda self, given: [note(key) or real(self, [key]) for key in given]
@@ -138,7 +138,8 @@ def watched(kill_at=None):
     wrappers = [(kind, "put", before) for kind in (Directory, Bucket)]
     wrappers += [(kind, "delete", each) for kind in (Directory, Bucket)]
     wrappers += [(Bucket, "swap", before), (Bucket, "copy", before)]
-    wrappers += [(icechunk.Session, "commit", before)]
+    wrappers += [(icechunk.Session, "flush", before)]
+    wrappers += [(icechunk.Repository, "reset_branch", before)]
     with contextlib.ExitStack() as stack:
         for kind, name, wrap in wrappers:
             stack.enter_context(mock.patch.object(kind, name, wrap(getattr(kind, name))))

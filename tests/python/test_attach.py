@@ -551,13 +551,26 @@ def test_a_file_that_the_restart_wrote_again_spoils_no_other_steps(
         assert run.latest() == restart - 1
 
 
-@pytest.mark.xfail(strict=True, raises=upwell.DataLoss, reason="it is taken for a followed store")
-def test_a_store_that_the_restart_wrote_again_takes_its_withdrawn_steps(attach, tmp_path):
+def test_a_store_that_the_restart_wrote_again_takes_its_withdrawn_steps(store, attach, tmp_path):
     last = at_hours(tmp_path / "last.zarr", [12, 18], 0)
     attach([at_hours(tmp_path / "first.zarr", [0, 6], 0), last]).unpublish(2)
     shutil.rmtree(last)
     run = attach(at_hours(last, [12, 18], 100), append=True, finished=True)
+    store.flush()
+    store.evict("disk")
     assert run["a"][:, 0].tolist() == [0, 6, 112, 118]
+    assert run["time"][:].tolist() == [0, 6, 12, 18]
+
+
+@pytest.mark.xfail(strict=True, raises=upwell.DataLoss, reason="its old files are still listed")
+def test_a_store_that_the_restart_wrote_again_is_followed(attach, tmp_path):
+    last = at_hours(tmp_path / "last.zarr", [12, 18], 0)
+    attach([at_hours(tmp_path / "first.zarr", [0, 6], 0), last]).unpublish(2)
+    shutil.rmtree(last)
+    attach(at_hours(last, [12, 18], 100), append=True, finished=True)
+    shutil.rmtree(last)
+    at_hours(last, [12, 18, 24], 100)
+    assert attach([], append=True, finished=True)["a"][:, 0].tolist() == [0, 6, 112, 118, 124]
 
 
 def test_what_a_store_has_gained_never_takes_withdrawn_steps(attach, tmp_path):

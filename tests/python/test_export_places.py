@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import itertools
 import os
 from pathlib import Path
 
@@ -9,10 +10,11 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
-from mirrored import on_other_machines
+from mirrored import new_run, on_other_machines
 from xarray.testing import assert_equal
 
 import upwell
+from upwell._catalog import Contents
 from upwell._files import outgoing, placing
 
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
@@ -168,3 +170,23 @@ def test_each_group_of_a_store_opens_without_a_listing(store, name):
     upwell.export_files(store[name], "out.zarr")
     assert_equal(xr.open_datatree(Unlisted("out.zarr", read_only=True), engine="zarr"), tree)
     assert_equal(xr.open_zarr(Unlisted("out.zarr/sea", read_only=True)), sea)
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+@pytest.mark.parametrize("listings", range(1, 5))
+def test_an_export_keeps_its_coordinates_through_a_rename(
+    store, name, monkeypatch, listings, has_successor
+):
+    sst, count, fetch = new_run(store, f"{name}/a", 6)["sst"], itertools.count(1), Contents.fetch
+
+    def overtaken(*arguments, **named):
+        found = fetch(*arguments, **named)
+        if next(count) == listings:
+            store.rename(f"{name}/a", f"{name}/b")
+            if has_successor:
+                new_run(store, f"{name}/a", 12)
+        return found
+
+    monkeypatch.setattr(Contents, "fetch", overtaken)
+    upwell.export_files(sst, "out.nc")
+    assert xr.load_dataset("out.nc", decode_times=False).time.values.tolist() == [6]

@@ -4,6 +4,7 @@ import functools
 import http.server
 import itertools
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -30,6 +31,7 @@ from mirrored import (
 )
 
 import upwell
+from upwell._mirror import mirroring
 
 pytestmark = pytest.mark.filterwarnings("ignore:Object at .upwell-mirror")
 both_kinds = pytest.mark.parametrize("icechunk", [False, True], ids=["zarr", "icechunk"])
@@ -380,3 +382,86 @@ def test_the_command_follows_through_kills_and_a_missing_group(store, name, tmp_
             finally:
                 follower.kill()
         run["sst"][0, 0] = -1
+
+
+def test_a_step_that_fills_a_gap_is_never_half_there(store, name, tmp_path, target):
+    run = new_run(store, name)
+    run.resize(time={"time": [0, 6, 12]})
+    run["sst"][:] = 1
+    for step in (0, 2):
+        run.publish(step)
+    upwell.mirror_files(run, target)
+    run.publish(1)
+    for kill_at in itertools.count():
+        copy = shutil.copytree(target, tmp_path / str(kill_at))
+        if survives(kill_at, update := functools.partial(upwell.mirror_files, run, copy)):
+            break
+        assert {*np.isnan(of_copy(copy)["sst"][1]).mean((1, 2))} <= {0, 1}
+        update()
+        np.testing.assert_equal(of_copy(copy), of_source(run))
+
+
+@pytest.mark.filterwarnings("ignore:Zarr can mark no bytes")
+def test_words_are_read_as_in_an_export(store, name, tmp_path, target):
+    group, words = store.create_group(name), np.array(["Tromsø".encode(), b"Oslo", b" "], "S8")
+    array = group.create_array("name", (2, 8), "S1", dims=("at", "c"), attrs={"_FillValue": b" "})
+    mirror = mirroring.Mirror(group, mirroring.opened(target), False, False, 2)
+    for own in (words[:2], words[1:], words[:2]):
+        array[:] = own.view("S1").reshape(2, 8)
+        with mirror.claim:
+            mirror.update()
+        upwell.export_files(group, tmp_path / "export.zarr", replace=True)
+        exported = xr.load_dataset(tmp_path / "export.zarr")
+        xr.testing.assert_identical(xr.load_dataset(target, engine="zarr"), exported)
+
+
+@both_kinds
+@pytest.mark.parametrize("dtype", ["i8", "u8"])
+def test_large_integers_stay_exact_beside_a_gap(store, name, target, icechunk, dtype):
+    run = store.create_group(name)
+    run.create_array("id", 0, dtype, dims="time", chunks=1)
+    run.append({"id": [1, 2]})
+    run.drop(time=0)
+    for value in (3, 2**60 + 1, 4):
+        run.append({"id": value})
+        upwell.mirror_files(run, target, icechunk=icechunk)
+        copy = xr.load_dataset(store_of(target, icechunk), engine="zarr", consolidated=not icechunk)
+        assert [*map(int, copy.id.values[1:])] == run["id"][1:].tolist()
+        assert copy.id.attrs[MISSING] == "time=0:1"
+
+
+@both_kinds
+def test_recheck_removes_what_an_older_copy_has_brought_back(
+    store, name, tmp_path, target, icechunk
+):
+    run = new_run(store, name, 0, 6)
+    run.create_array("gone/a", 2, "i4")[:] = 1
+    upwell.mirror_files(run, target, icechunk=icechunk)
+    old = shutil.copytree(target, tmp_path / "old")
+    run.delete("gone")
+    run.drop(time=0)
+    upwell.mirror_files(run, target, icechunk=icechunk)
+    if icechunk:
+        repository(target).reset_branch("main", repository(old).lookup_branch("main"))
+    else:
+        shutil.copytree(old / "sst", target / "sst", dirs_exist_ok=True)
+    upwell.mirror_files(run, target, icechunk=icechunk, recheck=True)
+    np.testing.assert_equal(of_copy(store_of(target, icechunk)), of_source(run))
+
+
+def test_icechunks_files_are_synced_before_its_branch_names_them(store, name, target, monkeypatch):
+    upwell.mirror_files(run := new_run(store, name, 0), target, icechunk=True)
+    old, tip, synced, fsync = files(target), repository(target).lookup_branch("main"), {}, os.fsync
+
+    def logged(descriptor):
+        fsync(descriptor)
+        is_early = repository(target).lookup_branch("main") == tip
+        synced.setdefault(os.fstat(descriptor).st_ino, set()).add(is_early)
+
+    run.create_array("noise", 1000, "f8")[:] = np.random.default_rng(0).random(1000)
+    monkeypatch.setattr(os, "fsync", logged)
+    upwell.mirror_files(run, target, icechunk=True)
+    changed = dict(files(target).items() - old.items())
+    assert any(key.startswith("chunks/") for key in changed)
+    for key in changed:
+        assert (key not in old) in synced.get((target / key).stat().st_ino, ()), key

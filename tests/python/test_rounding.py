@@ -187,6 +187,24 @@ def test_a_file_with_another_field_than_the_rounded_one_is_joined(store, name, t
     np.testing.assert_allclose(xr.load_dataset(store.url(name)).depth, [depth, other], atol=0.01)
 
 
+@pytest.mark.parametrize("origin", ["0.4.0", "nc", "zarr"])
+def test_a_packed_field_without_a_note_was_rounded_unless_imported(
+    store, name, tmp_path, monkeypatch, origin
+):
+    depth, packing = xr.Variable(("y", "x"), field((3, 4), "f8")), {"depth": NARROWINGS[-1]}
+    first, path = day_with(1, depth), tmp_path / f"first.{origin}"
+    if origin == "0.4.0":
+        monkeypatch.setattr("upwell._xarray.encoding._is_narrowed", lambda *_: False)
+        upwell.to_upwell(first, store.url(name), encoding=packing)
+    else:
+        write = first.to_netcdf if origin == "nc" else first.to_zarr
+        write(path, encoding=packing, **({} if origin == "nc" else {"consolidated": False}))
+        upwell.import_files(path, store, name, workers=1)
+    day_with(2, depth).to_netcdf(tmp_path / "next.nc")
+    group = upwell.import_files(tmp_path / "next.nc", store, name, append=True, workers=1)
+    assert ("time" in group["depth"].dims) == (origin != "0.4.0")
+
+
 LIMITS = [
     {"valid_min": np.float32(-1.8)},
     {"valid_max": np.float32(35.1)},

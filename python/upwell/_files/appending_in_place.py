@@ -36,9 +36,20 @@ def _is_coded_alike(stored: Variable, joined: Variable) -> bool:
 class AppendInPlace(appending.Append):
     finished: bool = False  # Whether the user says that no store is being appended to.
 
+    def _is_withdrawn(self, dim: str, start: int) -> bool:
+        """Whether no attached step stands from there on. A store there is as good as a new one."""
+        labels = _native.labels_of(self._around.contents.listing(), dim)
+        firsts = [
+            info.withdrawn_from
+            for info in self._infos.values()
+            if info.source and info.spec.order == dim and info.id not in labels
+        ]
+        return bool(firsts) and all(first is not None and first <= start for first in firsts)
+
     def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         last = following.last_stores(self.session, self._infos)
         stores = [file for file in files if file.file in last and file.is_store]
+        stores = [store for store in stores if not self._is_withdrawn(*last[store.file])]
         new = [file for file in files if not any(file is store for store in stores)]
         if not self.finished:
             in_place.check_ended(self.session, new)

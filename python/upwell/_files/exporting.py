@@ -11,7 +11,7 @@ from upwell._catalog import Contents, join
 from upwell._dates import as_dates, as_steps
 from upwell._files import netcdf_target, placing, remote, zarr_target
 from upwell._files.finding import has_metadata
-from upwell._files.gathering import gathered
+from upwell._files.gathering import gathered, note_hidden_coordinates
 from upwell._files.outgoing import Outgoing
 from upwell._files.progress import progress_bar
 from upwell._files.sparing import Guard, files_below
@@ -144,6 +144,7 @@ def export_files(
     else:
         write = _to_path(path, source, replace)
     with gathered(source) as (session, root):
+        note_hidden_coordinates(source._session, root)
         if view is not None:
             session = posing(session, root.ref, view)
             root = Contents.fetch(session, root.name)

@@ -1,17 +1,20 @@
 """Chooses what an export holds: an array or a group, and its coordinates from the groups above."""
 
 import contextlib
+import logging
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
 from upwell import _attributes, _native
 from upwell._agreement import outline
 from upwell._array import Array
-from upwell._catalog import Contents
+from upwell._catalog import Contents, parent_of
 from upwell._group import Group
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
-from upwell.errors import NotFound, PermissionDenied
+from upwell.errors import NotFound, PermissionDenied, Unavailable
+
+MAX_ATTEMPTS = 20  # Each is lost to a rename.
 
 
 def _sizes(info: _native.ArrayInfo) -> dict[str, int]:
@@ -55,9 +58,37 @@ def _coordinates(
         taken |= new
 
 
+def _kept_moving(name: str) -> Unavailable:
+    return Unavailable(f"{name!r} was being renamed while it was looked up; try again")
+
+
 def gather(session: Session, name: str, levels: int | None = None) -> tuple[Contents, str]:
     """What to export, and the reference of the highest group that it draws on."""
-    return with_coordinates(session, Contents.fetch(session, name, levels))
+    for _ in range(MAX_ATTEMPTS):
+        root = Contents.fetch(session, name, levels)
+        if (parents := _parents(session, root)) is not None:
+            return _with_coordinates_of(session, root, parents)
+    raise _kept_moving(root.name)
+
+
+def _parents(session: Session, root: Contents) -> list[Contents] | None:
+    """Those that may be read, the nearest first. None if it has moved since it was listed."""
+    found = [root]
+    while parent := parent_of(found[-1].name):
+        try:
+            above = Contents.fetch(session, parent, levels=1)
+        except PermissionDenied:
+            break
+        except NotFound:
+            if session.snapshot is None:
+                return None
+            break  # It lies outside the snapshot.
+        name = found[-1].name.rpartition("/")[2]
+        child = above.groups.get(name) or above.arrays.get(name)
+        if session.snapshot is None and (child is None or child.id != found[-1].id):
+            return None
+        found.append(above)
+    return found[1:]
 
 
 def _reused_at(session: Session, root: Contents, above: Contents, labels: Iterable[str]) -> int:
@@ -69,12 +100,17 @@ def _reused_at(session: Session, root: Contents, above: Contents, labels: Iterab
 
 
 def with_coordinates(session: Session, root: Contents) -> tuple[Contents, str]:
-    top, parent, own_dims = root.ref, root.name, root.own_dims()
-    while parent := parent.rpartition("/")[0]:
-        try:
-            above = Contents.fetch(session, parent, levels=1)
-        except (NotFound, PermissionDenied):  # It is outside the snapshot, or the user's groups.
-            break
+    """As `gather`, for what has been listed already."""
+    if (parents := _parents(session, root)) is None:
+        raise _kept_moving(root.name)
+    return _with_coordinates_of(session, root, parents)
+
+
+def _with_coordinates_of(
+    session: Session, root: Contents, parents: list[Contents]
+) -> tuple[Contents, str]:
+    top, own_dims = root.ref, root.own_dims()
+    for above in parents:
         if found := _coordinates(root, above, own_dims):
             attributes = root.attributes
             if loose := [name for name in _listed(above.attributes) if name in found]:
@@ -90,6 +126,35 @@ def with_coordinates(session: Session, root: Contents) -> tuple[Contents, str]:
 @contextlib.contextmanager
 def gathered(source: Array | Group) -> Iterator[tuple[Session, Contents]]:
     """One version of it all, which lasts as long as the block. Coordinates stand in its root."""
-    root, top = gather(source._session, source._ref)
-    with (source if top == root.ref else Group(source._session, top)).snapshot() as frozen:
-        yield frozen._session, gather(frozen._session, source._ref)[0]
+    session = source._session
+    root, top = gather(session, source._ref)
+    for _ in range(MAX_ATTEMPTS):
+        with (source if top == root.ref else Group(session, top)).snapshot() as frozen:
+            seen, seen_top = gather(frozen._session, source._ref)
+            if seen.name == root.name and seen_top == top:  # Or it may have other parents by now.
+                yield frozen._session, seen
+                return
+        root, top = gather(session, source._ref)
+    raise _kept_moving(root.name)
+
+
+def has_hidden_parent(session: Session, name: str) -> bool:
+    """Whether the user may not read some group above it. Such a group is listed as if it held
+    nothing else, so this asks for another name in it."""
+    try:
+        session.list(f"{name.partition('/')[0]}/.other", levels=0)
+    except PermissionDenied:
+        return True
+    return False
+
+
+def note_hidden_coordinates(session: Session, root: Contents) -> None:
+    """Nothing tells a user whether a group that is hidden from it has any."""
+    bare = root.sizes().keys() - root.arrays.keys() - root.own_dims()
+    if bare and has_hidden_parent(session, root.name):
+        logging.getLogger("upwell").warning(
+            "you may not read all groups above %r, so the copy lacks any coordinates that those "
+            "have for %s",
+            root.name,
+            sorted(bare),
+        )

@@ -5,6 +5,7 @@ from concurrent.futures import Executor
 from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._blocks import in_order
+from upwell._files.packing import FACTORS
 from upwell._files.recoding import coding
 from upwell._files.source import Cells, Source
 from upwell._fills import is_hand_made
@@ -14,7 +15,10 @@ from upwell._spec import dims_of, shape_of, stand_for
 def is_narrowed(spec: _native.ArraySpec) -> bool:
     """Whether values may have been rounded on their way in. An import rounds none."""
     is_noted = bool(_attributes.note(spec.attributes, "narrowed"))
-    return spec.keep_bits is not None or is_noted or is_hand_made(spec)
+    # Before 0.5.0 nothing noted it. An import from netCDF has always noted "deflate".
+    origins = (_attributes.note(spec.attributes, key) for key in ("deflate", "from_zarr"))
+    is_packed = bool(spec.attributes.keys() & set(FACTORS)) and {*origins} == {None}
+    return spec.keep_bits is not None or is_noted or is_packed or is_hand_made(spec)
 
 
 def holds(pool: Executor, window: int, array: Array, file: Source, path: str) -> bool:

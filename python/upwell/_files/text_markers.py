@@ -4,12 +4,13 @@ It takes no _FillValue of text there, and JSON has no bytes for a missing_value.
 decoded before they are compared, and any bytes are valid Latin-1.
 """
 
-from collections.abc import Mapping
+import warnings
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import numpy as np
 
-from upwell._files.outgoing import Outgoing
+from upwell._files.outgoing import Described, Outgoing
 from upwell._fills import MARKER_KEYS, markers
 from upwell._spec import dims_of
 
@@ -30,7 +31,7 @@ def for_zarr(attrs: Mapping[str, Any], dtype: np.dtype[Any], may_decode: bool) -
     return coding | {"missing_value": marks[0] if len(marks) == 1 else marks} if marks else {}
 
 
-def _spells_words(path: str, arrays: Mapping[str, Outgoing]) -> bool:
+def _spells_words(path: str, arrays: Mapping[str, Described]) -> bool:
     """xarray joins characters along a last dimension that its group uses for nothing else."""
     group, slash, _ = path.rpartition("/")
     last = dims_of(arrays[path].spec)[-1:]
@@ -45,10 +46,9 @@ def _spells_words(path: str, arrays: Mapping[str, Outgoing]) -> bool:
     )
 
 
-def needs_decoding(path: str, arrays: Mapping[str, Outgoing]) -> bool:
+def needs_decoding(path: str, source: Outgoing, arrays: Mapping[str, Described]) -> bool:
     """Whether xarray may find bytes of the array missing. Words are looked at, since their
     _FillValue mostly pads them, and a whole word seldom equals it."""
-    source = arrays[path]
     if not _masks_bytes(source.attrs, source.dtype) or not source.nbytes:
         return False
     if not _spells_words(path, arrays):
@@ -56,3 +56,11 @@ def needs_decoding(path: str, arrays: Mapping[str, Outgoing]) -> bool:
     width, marks = source.shape[-1], markers(source.attrs, source.dtype)
     rows = (source.read((*box[:-1], slice(0, width))) for box in source.blocks())
     return any(np.isin(np.ascontiguousarray(row).view(f"S{width}"), marks).any() for row in rows)
+
+
+def warn_of_decoding(paths: Collection[str]) -> None:
+    if paths:
+        warnings.warn(
+            f"Zarr can mark no bytes as missing, so xarray will read {[*paths]} as Latin-1 text",
+            stacklevel=1,
+        )

@@ -21,6 +21,7 @@ from zarr.storage import LocalStore, ZipStore
 from upwell._blocks import Box
 from upwell._catalog import join
 from upwell._files.finding import has_metadata
+from upwell._files.packing import FACTORS
 from upwell._files.remote import AnyPath
 from upwell._files.source import Cells, Part, Source
 from upwell._schema import GroupSchema, Variable, text_dtype
@@ -105,6 +106,8 @@ def _describe(array: Any, path: str) -> Variable:
         )
     if dtype.kind in "OT":
         dtype, notes["text"] = text_dtype([*np.asarray(array[...], object).flat], path), True
+    if attrs.keys() & set(FACTORS):  # See `narrowing.is_narrowed`.
+        notes["from_zarr"] = True
     for key in attrs.keys() & _RANGES if dtype.kind in "iuf" else ():
         attrs[key] = _number(attrs[key])
     dims = getattr(array.metadata, "dimension_names", None)

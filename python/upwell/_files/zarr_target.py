@@ -235,11 +235,8 @@ class Layout:
     """The store that an export makes."""
 
     def __init__(self, root: Contents, arrays: Mapping[str, Outgoing]) -> None:
-        if decoded := [path for path in arrays if text_markers.needs_decoding(path, arrays)]:
-            warnings.warn(
-                f"Zarr can mark no bytes as missing, so xarray will read {decoded} as Latin-1 text",
-                stacklevel=1,
-            )
+        decoded = [p for p, own in arrays.items() if text_markers.needs_decoding(p, own, arrays)]
+        text_markers.warn_of_decoding(decoded)
         documents = {
             path: shaped(form_and_coding(source, path in decoded)[0], source.shape, source.chunks)
             for path, source in arrays.items()

@@ -11,22 +11,28 @@ from upwell import _attributes, _native
 from upwell._files import zarr_target
 from upwell._files.outgoing import Described
 from upwell._files.packing import unpacked
-from upwell._fills import markers
+from upwell._fills import counts_time, fill_of, markers
 from upwell._mirror.ledger import digest_of
 
 MARKED = "+"  # Ends the coding of an array that has been given a marker for its gaps.
+WIDE = "!" + MARKED  # The same, if xarray is not told of the marker.
 _BLANKS = {"S": b"", "U": "", "M": "NaT", "m": "NaT"}
 _LIMITS = {"valid_min", "valid_max", "valid_range"}
 
 
-def _with_marker(source: Described) -> Described:
+class TooWide(Exception):
+    """The array of this name has integers that xarray would round if it masked any."""
+
+
+def _with_marker(source: Described, is_wide: bool) -> Described:
     """With a fill that reads as missing. Integers become floats, if those hold them all."""
     attrs, dtype, spec = source.attrs, source.dtype, _native.ArraySpec()
     fill: Any = _BLANKS.get(dtype.kind, np.nan)
     if (declared := markers(attrs, dtype)).size:
         fill = declared[0]
     elif dtype.kind in "iu" and dtype.itemsize == 8:
-        fill = attrs["_FillValue"] = dtype.type(np.iinfo(dtype).min or np.iinfo(dtype).max)
+        fill = dtype.type(np.iinfo(dtype).min or np.iinfo(dtype).max)
+        attrs |= {} if is_wide else {"_FillValue": fill}
     elif dtype.kind in "iub":
         for key in attrs.keys() & _LIMITS:
             if (limits := np.asarray(attrs[key])).dtype == dtype:
@@ -54,23 +60,32 @@ def _converted(source: Described, marked: Described, cells: NDArray[Any]) -> NDA
     if marked.dtype != source.dtype:
         cells = _with_sign(source, cells).astype(marked.dtype)
     elif source.dtype.kind in "iu" and not markers(source.attrs, source.dtype).size:
-        marker = marked.attrs["_FillValue"]
-        if float(marker) in cells.astype(float):  # As xarray compares them.
+        if (marker := fill_of(marked.spec)) in cells:
             raise ValueError(
-                f"{source.spec.name!r} holds about {marker}, which would mark its missing steps; "
+                f"{source.spec.name!r} holds {marker}, which would mark its missing steps; "
                 "give it a _FillValue"
             )
+        if "_FillValue" in marked.stored and not counts_time(source.attrs):
+            with np.errstate(invalid="ignore"):
+                floats = cells.astype(float)
+                if float(marker) in floats or (floats.astype(cells.dtype) != cells).any():
+                    raise TooWide(source.spec.name)
     return zarr_target.encoder(marked)(cells)
 
 
 class Form:
     """The same for arrays of one type, fill, dimensions and attributes."""
 
-    def __init__(self, spec: _native.ArraySpec, needs_marker: bool) -> None:
-        self._marked = _with_marker(Described(spec)) if needs_marker else None
-        self.document, coding = zarr_target.form_and_coding(self._marked or Described(spec))
+    def __init__(
+        self, spec: _native.ArraySpec, needs_marker: bool, is_wide: bool, is_decoded: bool
+    ) -> None:
+        self._marked = _with_marker(Described(spec), is_wide) if needs_marker else None
+        self.document, coding = zarr_target.form_and_coding(
+            self._marked or Described(spec), is_decoded
+        )
         sign = spec.attributes.get("_Unsigned", "")
-        self.coding = digest_of([coding, sign]) + MARKED if needs_marker else coding
+        mark = WIDE if is_wide else MARKED
+        self.coding = digest_of([coding, sign]) + mark if needs_marker else coding
         self.digest = digest_of(self.document)
 
     def encoder(self, spec: _native.ArraySpec) -> Callable[[NDArray[Any]], NDArray[Any]]:

@@ -1,8 +1,9 @@
 """Updates the branch `main` of an Icechunk repository, with one commit each time."""
 
 import asyncio
+import os
 import tempfile
-from concurrent.futures import Executor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -11,10 +12,12 @@ from zarr.buffer import default_buffer_prototype
 from zarr.storage import StorePath
 
 from upwell._extras import from_extra
-from upwell._files import repositories, zarr_target
+from upwell._files import placing, repositories, zarr_target
 from upwell._files.repositories import BRANCH
+from upwell._files.sparing import files_below
 from upwell._mirror.copying import copy_cells, working_document
-from upwell._mirror.ledger import Book, Ledger, Place
+from upwell._mirror.directory import Directory
+from upwell._mirror.ledger import FOLDER, Book, Ledger, Place
 from upwell._mirror.planning import Documents, Plan
 from upwell._session import Session
 
@@ -50,6 +53,12 @@ async def _edit(store: Any, removed: list[str], documents: Documents) -> None:
         await store.set(zarr_target.key_of(path), data)
 
 
+async def _nodes(store: Any) -> dict[str, bool]:
+    """All count as arrays, which are removed even if a group is to have their name."""
+    names = [key.rpartition("/") async for key in store.list()]
+    return {path: True for path, _, name in names if path and name == zarr_target.key_of("")}
+
+
 class IcechunkRepository:
     kind = "Icechunk"
 
@@ -71,6 +80,31 @@ class IcechunkRepository:
             with repositories.errors(self._address):
                 self._checked_tip(repositories.opened(self._address), ledger.commit)
 
+    def surveyed(self, ledger: Ledger) -> Ledger:
+        """For a recheck. Of a commit that the ledger does not describe, nothing stays."""
+        with repositories.errors(self._address), ThreadPoolExecutor(1) as pool:
+            if not icechunk.Repository.exists(repositories.storage(self._address)):
+                return Ledger()
+            tip = repositories.opened(self._address).readonly_session(BRANCH)
+            if tip.snapshot_id == ledger.commit:
+                return ledger.doubted()
+            return Ledger(rubbish=pool.submit(asyncio.run, _nodes(tip.store)).result())
+
+    def _files(self) -> set[str]:
+        """Those of Icechunk, if they lie in a directory."""
+        if not isinstance(self._place, Directory):
+            return set()
+        own = f"{self._address}/{FOLDER}/"
+        return {file for file in files_below(self._place.path) if not file.startswith(own)}
+
+    def _sync(self, synced: set[str], pool: Executor) -> set[str]:
+        """Icechunk syncs nothing. It writes no file twice, but those that name a branch's tip."""
+        files, tips = self._files(), (f"{self._address}/refs/", f"{self._address}/repo")
+        new = {file for file in files if file not in synced or file.startswith(tips)}
+        for paths in (new, {*map(os.path.dirname, new), self._address}) if new else ():
+            list(pool.map(placing.sync, paths))
+        return files
+
     def update(self, session: Session, plan: Plan, book: Book, pool: Executor, window: int) -> int:
         assert plan.after.since
         with repositories.errors(self._address):
@@ -78,7 +112,7 @@ class IcechunkRepository:
                 book.store(plan.during.doubted(), finished=False)
                 _create(self._place)
             repository = repositories.opened(self._address)
-            draft = repository.writable_session(BRANCH)
+            draft, files = repository.writable_session(BRANCH), self._files()
             tip = self._checked_tip(repository, plan.old.commit)
             book.store(replace(plan.during, commit=tip), finished=False)
 
@@ -97,6 +131,10 @@ class IcechunkRepository:
             edit([], {path: final[path] for path in working if final[path] != working[path]})
             version = plan.after.since.version
             if draft.has_uncommitted_changes:
-                tip = draft.commit(f"Mirror version {version}", {VERSION_KEY: version})
+                parent = draft.snapshot_id
+                tip = draft.flush(f"Mirror version {version}", {VERSION_KEY: version})
+                files = self._sync(files, pool)  # Before the branch names any of them.
+                repository.reset_branch(BRANCH, tip, from_snapshot_id=parent)
+                self._sync(files, pool)
             book.store(replace(plan.after, commit=tip), finished=True)
             return count

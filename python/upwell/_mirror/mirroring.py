@@ -1,6 +1,7 @@
 """`mirror_files`: brings a copy of a group up to date, once or for as long as it runs."""
 
 import contextlib
+import functools
 import logging
 import os
 import time
@@ -11,19 +12,20 @@ from typing import TYPE_CHECKING, Any, NoReturn
 from upwell import _native
 from upwell._catalog import Contents
 from upwell._files.claiming import Claim
-from upwell._files.gathering import gather, gathered
+from upwell._files.gathering import gather, gathered, has_hidden_parent, note_hidden_coordinates
 from upwell._files.remote import BUCKET_SCHEME
 from upwell._files.sparing import Guard
 from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._mirror.directory import Directory
-from upwell._mirror.forms import Form
+from upwell._mirror.forms import Form, TooWide
 from upwell._mirror.ledger import CLAIM_KEY, FOLDER, Book, Ledger, Place
 from upwell._mirror.plain_zarr import PlainZarr
 from upwell._mirror.planning import Plan, kept_arrays
 from upwell._mirror.showing import Showing
+from upwell._mirror.texts import Texts
 from upwell._session import Session
-from upwell.errors import Error, NotFound
+from upwell.errors import Error, NotFound, PermissionDenied
 
 if TYPE_CHECKING:
     from upwell._mirror.icechunk_repository import IcechunkRepository
@@ -55,6 +57,7 @@ class Mirror:
         self.claim = Claim(place.slot(CLAIM_KEY), "mirror", place)
         self._ledger: Ledger | None = None  # As the last update left it, if that ended well.
         self._forms: dict[Any, Form] = {}
+        self._texts, self._wide = Texts(), set[str]()
         self._quiet_at = 0  # A version at which there was nothing to do.
 
     def _plan(self, session: Session, root: Contents, old: Ledger, now: _native.LogPlace) -> Plan:
@@ -67,8 +70,9 @@ class Mirror:
                 "that may hold data which the cluster has lost; save what you need, and then pass "
                 "--recheck"
             )
-        showing, written = Showing(root, self._unpublished, old, self._forms), {}
-        self._forms = showing.forms
+        decoded = functools.partial(self._texts.decoded, session, now.version)
+        showing = Showing(root, self._unpublished, old, self._forms, self._wide, decoded)
+        self._forms, written = showing.forms, {}
         if old.since:
             ids = [entry.id for entry in kept_arrays(showing, old).values()]
             written = _native.written_since(
@@ -96,19 +100,50 @@ class Mirror:
                 if self.claim.may_have_strayed():
                     self._book.give_way()
 
+    def _check_still_readable(self, root: Contents, old: Ledger) -> None:
+        """Coordinates from above that this user may not read must not pass for deleted ones."""
+        gone = [path for path in old.arrays if "/" not in path and path not in root.arrays]
+        for path in gone if gone and has_hidden_parent(self._session, self._name) else ():
+            try:
+                self._session.open_array(old.arrays[path].id).refresh()
+            except NotFound:
+                pass
+            except PermissionDenied:
+                raise PermissionDenied(
+                    f"{self._place} has {path!r} from a group that you may not read; ask for that "
+                    "right, or pass --recheck to delete it there"
+                ) from None
+
+    def _update(self, recheck: bool) -> Plan:
+        old = self._target.surveyed(self._book.load()) if recheck else self._book.load()
+        self._target.check(old)
+        now = _native.log_place(self._session.client)
+        group = Group(self._session, Contents.fetch(self._session, self._name, 0).ref)
+        with gathered(group) as (session, root), threads(self._workers) as pool:
+            if not recheck:
+                self._check_still_readable(root, old)
+            if not old.since:
+                note_hidden_coordinates(self._session, root)
+            if not (plan := self._plan(session, root, old, now)).is_empty():
+                self._guard.check_sources(plan.touches)
+                count = self._target.update(session, plan, self._book, pool, 2 * self._workers)
+                _log.info("version %d is in %s; %d chunks changed", now.version, self._place, count)
+        return plan
+
     def update(self, recheck: bool = False) -> Plan:
         """Makes the copy show one version, which has every change acknowledged before the call."""
-        place = self._place
         with self._claimed():
-            old = self._book.load().doubted() if recheck else self._book.load()
-            self._target.check(old)
-            now = _native.log_place(self._session.client)
-            group = Group(self._session, Contents.fetch(self._session, self._name, 0).ref)
-            with gathered(group) as (session, root), threads(self._workers) as pool:
-                if not (plan := self._plan(session, root, old, now)).is_empty():
-                    self._guard.check_sources(plan.touches)
-                    count = self._target.update(session, plan, self._book, pool, 2 * self._workers)
-                    _log.info("version %d is in %s; %d chunks changed", now.version, place, count)
+            while True:
+                try:
+                    plan = self._update(recheck)
+                    break
+                except TooWide as found:
+                    self._wide.add(name := found.args[0])
+                    _log.warning(
+                        "floats cannot hold the integers of %r, so xarray will not mask its "
+                        "missing steps; they hold its fill value",
+                        name,
+                    )
         self._ledger = plan.after
         return plan
 

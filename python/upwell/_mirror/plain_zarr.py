@@ -1,6 +1,7 @@
 """Updates a plain Zarr store, in an order that shows a reader no step before all of its cells."""
 
 import json
+import re
 from collections.abc import Mapping
 from concurrent.futures import Executor
 from dataclasses import replace
@@ -10,6 +11,7 @@ from upwell._files import zarr_target
 from upwell._mirror.copying import copy_cells, first_relabelled
 from upwell._mirror.ledger import Book, Ledger, Place
 from upwell._mirror.planning import Documents, Plan
+from upwell._mirror.regions import both, either, span
 from upwell._session import Session
 
 
@@ -21,6 +23,20 @@ class PlainZarr:
 
     def check(self, ledger: Ledger) -> None:
         """Nothing but the ledger tells who has written to a plain store."""
+
+    def surveyed(self, ledger: Ledger) -> Ledger:
+        """For a recheck. It trusts no chunk, and knows of all that the arrays have."""
+        arrays = {}
+        for path, entry in ledger.arrays.items():
+            used, folder = entry.used, f"{path}/c"
+            for key in self._place.listed(folder):
+                if row := re.fullmatch("/([0-9]{1,9})" * len(used), key.removeprefix(folder)):
+                    pairs = zip(map(int, row.groups()), entry.chunks, strict=True)
+                    box = [span(at * n, (at + 1) * n) for at, n in pairs]
+                    if not all(map(both, used, box)):
+                        used = [*map(either, used, box)]
+            arrays[path] = replace(entry, used=used)
+        return replace(ledger.doubted(), arrays=arrays)
 
     def _attrs(self) -> dict[str, Any]:
         """Those that the store shows now, by path."""

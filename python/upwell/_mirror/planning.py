@@ -9,7 +9,7 @@ from upwell import _native
 from upwell._catalog import parent_of
 from upwell._files import zarr_target
 from upwell._mirror.ledger import Entry, Ledger, digest_of
-from upwell._mirror.regions import Region, either, outside, overlap, span
+from upwell._mirror.regions import Region, either, outside, overlap, span, without
 from upwell._mirror.showing import Showing
 
 Documents = dict[str, dict[str, Any]]  # By the path of their array or group.
@@ -127,11 +127,22 @@ class Plan:
             if path in self.documents or not self.showing.arrays.keys().isdisjoint(_upwards(path))
         }
 
+    def _first_gaps_filled(self) -> Iterator[tuple[tuple[str, str], int]]:
+        """Runs, each with a step that is about to get its cells within what the copy may show."""
+        for path, old in self.kept.items():
+            shown = self.showing.arrays[path]
+            for axis, run in shown.runs.items() if old.shape else ():
+                new = without(shown.region[axis], old.sure[axis])
+                if new and new[0] < max([old.shape[axis], *old.used[axis]]):
+                    yield run, new[0]
+
     def retreat(
         self, ends: Mapping[tuple[str, str], int], old_attrs: Callable[[], Mapping[str, Any]]
     ) -> Documents:
         """Gives the documents that stop showing what is about to go, and notes that in `during`.
-        Each run of `ends` is cut short there. New attributes wait for the new cells."""
+        Each run of `ends` is cut short there, or before a gap that is to be filled. New attributes
+        wait for the new cells."""
+        ends = dict(sorted([*ends.items(), *self._first_gaps_filled()], reverse=True))
         entries, has_lost = dict(self.during.arrays), set(self.in_the_way())
         for path, old in self.kept.items():
             shown, entry = self.showing.arrays[path], entries[path]

@@ -1,7 +1,7 @@
 """Works out what the copy shows of a group: which cells, in what chunks, with what metadata."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -12,7 +12,7 @@ from upwell._blocks import grown
 from upwell._catalog import Contents, parent_of
 from upwell._files import zarr_target
 from upwell._fills import fill_means_missing
-from upwell._mirror.forms import MARKED, Form
+from upwell._mirror.forms import MARKED, WIDE, Form
 from upwell._mirror.ledger import Ledger
 from upwell._mirror.regions import Region, Runs, both, pairs, runs_of, span, without
 from upwell._runs import runs_along
@@ -108,9 +108,16 @@ class Showing:
     """All of it, by relative path. Steps keep their indices, so no chunk ever has to move."""
 
     def __init__(
-        self, root: Contents, unpublished: bool, old: Ledger, known: Mapping[Any, Form]
+        self,
+        root: Contents,
+        unpublished: bool,
+        old: Ledger,
+        known: Mapping[Any, Form],
+        wide: Collection[str],
+        decoded: Callable[[Mapping[str, Shown]], list[str]],
     ) -> None:
-        """`known` are the `forms` of an earlier one, which take most of the time to make."""
+        """`known` are the `forms` of an earlier one, which take most of the time to make. `wide`
+        names arrays that have proved `TooWide`, and `decoded` chooses those to be read as text."""
         root, self._unpublished = _visible(root), unpublished
         self.groups = zarr_target.group_attributes(root)
         self.arrays: dict[str, Shown] = {}
@@ -118,11 +125,15 @@ class Showing:
         self.idle: list[str] = []  # The runs that have cells, and have published none.
         # Another form means sending the whole array again, so it keeps its marker for good.
         marked = {entry.id for entry in old.arrays.values() if entry.coding.endswith(MARKED)}
+        unmasked = {entry.id for entry in old.arrays.values() if entry.coding.endswith(WIDE)}
 
-        def form_of(info: _native.ArrayInfo, has_gaps: bool) -> Form:
+        def form_of(info: _native.ArrayInfo, has_gaps: bool, is_decoded: bool = False) -> Form:
             spec, may_lack = info.spec, has_gaps or bool(info.retained_steps) or info.id in marked
+            is_wide = info.id in unmasked or spec.name in wide
             key = (
                 may_lack,
+                is_wide,
+                is_decoded,
                 spec.dtype,
                 spec.fill_value,
                 spec.scalar,
@@ -130,12 +141,18 @@ class Showing:
                 *spec.attributes.items(),
             )
             form = self.forms.get(key) or known.get(key)
-            self.forms[key] = form or Form(spec, may_lack and not fill_means_missing(spec))
+            self.forms[key] = form or Form(
+                spec, may_lack and not fill_means_missing(spec), is_wide, is_decoded
+            )
             return self.forms[key]
 
         runs = self._runs(root)
         for path, info in root.by_path().items():
             self.arrays[path] = _shown(info, form_of, runs[parent_of(path)], unpublished)
+        for path in decoded(self.arrays):
+            shown = self.arrays[path]
+            form = form_of(shown.info, shown.form.coding.endswith(MARKED), is_decoded=True)
+            self.arrays[path] = replace(shown, form=form)
 
     def _runs(self, root: Contents) -> dict[str, dict[str, _Run]]:
         """By group and dimension."""
