@@ -14,7 +14,7 @@ struct Expiry {
   std::set<std::string> cycles = {};
 };
 
-// In plain words, each retention from before level 5 that frees nothing until somebody declares
+// In plain words, each retention from before level 5 that may free nothing until somebody declares
 // what it covers.
 std::vector<std::string> PausedRetention(const Catalog& catalog, const Rights& rights);
 
@@ -44,7 +44,7 @@ class DatasetEditor {
 
   CatalogDraft& draft_;
   const Rights& rights_;
-  std::set<ArrayId> told_lateness_;
+  std::set<ArrayId> told_lateness_, publishing_;
   Ids with_members_, with_window_, with_cycles_, restored_;
   // A client of 0.4.0 sets the attributes itself, and names each array that is to have the window.
   // So does a restore.

@@ -160,7 +160,12 @@ class Reverter {
                    name);
     }
     KeepCounters(*latest, *entry);
-    if (now && !WasWritten(then.id()) && DigestOf(*entry) == DigestOf(*now)) return {};
+    if (now && !WasWritten(then.id()) && DigestOf(*entry) == DigestOf(*now)) {
+      // A part for it may have been worked out from cells that are being undone.
+      entry->steps.withdrawals = {{0, state_.version}};
+      if (state_.level >= Level::kRelease06) draft_.Put(std::move(entry));
+      return {};
+    }
 
     // Whatever was planned, prepared or fetched before must be refused, as after a restart.
     entry->steps.restarts += 1 + std::max<std::int64_t>(BreadthOf(*latest) - BreadthOf(*entry), 0);
@@ -283,19 +288,7 @@ class Reverter {
     if (!catalog.groups.contains(name_)) UPWELL_TRY(SettleRuns(draft_, rights_));
     UPWELL_TRY(CheckLengths());
     UPWELL_TRY(CheckLabels());
-    WindowFinder windows(catalog);
-    for (const ArrayId id : reverted_.arrays) {
-      const auto array = catalog.Find(id);
-      // An outer window may have been lengthened since, and the old one must free nothing.
-      const std::string* owner = catalog.group_names().Get(array->window_group);
-      if (array->own_window || array->window_group == 0 || (owner != nullptr && IsCovered(*owner)))
-        continue;
-      UPWELL_TRY(draft_.Revise(Raw(id), [window = windows.For(*array)](ArrayEntry& entry) {
-        entry.retained_steps = window.steps;
-        entry.window_group = window.group;
-        return Status();
-      }));
-    }
+    UPWELL_TRY(RefitWindows(draft_, reverted_.arrays, std::bind_front(&Reverter::IsCovered, this)));
     return NoteFinishedCycles(draft_, {}, GiveCyclesMembers(draft_, {})).status();
   }
 
