@@ -13,6 +13,7 @@ exact values with the rounded ones.
 
 A file's variable without time now agrees if writing it would give the stored cells. That holds for arrays with `keep_bits`, arrays made
 by hand, and those that `to_upwell` packed or narrowed, which it notes. It does not hold for imported arrays, since an
-append promises the values of a joint import. An array that 0.4.0 packed has no note, so it still gains the axis.
+append promises the values of a joint import. An array that 0.4.0 packed has no note, so in 0.5.0 it still gained the axis. Since then a packed
+array counts as rounded unless it is noted as imported. An import from Zarr by 0.5.0 or earlier has no such note either, so it keeps its field if the file's differs by less than its packing shows.
 
 **Tests.** `tests/python/test_asked_encoding.py` and `test_a_file_with_the_field_that_was_rounded_leaves_it_alone`.

@@ -1,15 +1,17 @@
 """The runs of a tree, whoever has declared them, and which of their steps show."""
 
+import re
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from upwell import _native
 from upwell._catalog import Contents, parent_of
+from upwell._fills import cf_attrs, counts_time
 from upwell._spec import dims_of
 from upwell.errors import InvalidArgument
 
-Withdrawn = dict[str, list[_native.Range]]  # By dimension.
 Spans = tuple[range, ...]  # Ascending, and none is empty.
+_STEP_NAME = re.compile(r"time|step|date|^(t|lead|rec|record|frame|iteration)$", re.IGNORECASE)
 
 
 def runs_along(root: Contents, dim: str) -> dict[str, _native.GroupSteps]:
@@ -29,15 +31,6 @@ def _restarted_dims(group: Contents) -> set[str]:
     return {info.spec.order for info in group.arrays.values() if info.withdrawn}
 
 
-def withdrawn_steps(root: Contents) -> dict[str, Withdrawn]:
-    """Those of each group's runs, by relative path."""
-    found: dict[str, Withdrawn] = {path: {} for path, _ in root.walk()}
-    for dim in {dim for _, group in root.walk() for dim in _restarted_dims(group)}:
-        for path, run in runs_along(root, dim).items():
-            found[path][dim] = run.withdrawn
-    return found
-
-
 def _variables(group: Contents) -> list[_native.ArrayInfo]:
     return [info for n, info in group.arrays.items() if dims_of(info.spec) not in ((), (n,))]
 
@@ -49,13 +42,23 @@ def _unknown_steps(group: Contents, why: str) -> InvalidArgument:
     )
 
 
-def _ordering_dims(group: Contents, above: str | None) -> set[str]:
+def _may_count_steps(group: Contents, dim: str) -> bool:
+    """Whether its name or a label along it speaks of time."""
+    along = (info.spec for info in group.arrays.values() if dims_of(info.spec) == (dim,))
+    return bool(_STEP_NAME.search(dim)) or any(
+        "time" in spec.dtype or counts_time(cf_attrs(spec)) for spec in along
+    )
+
+
+def _ordering_dims(group: Contents, above: str | None, has_statics: bool) -> set[str]:
     """For a group that has no steps of its own to go by. `above` has those of a group above it."""
     if above in group.sizes():
         return {str(above)}
     variables = _variables(group)
     begun = {info.spec.order for info in variables if info.published or info.withdrawn}
     idle = [info.spec for info in variables if info.spec.order not in begun]
+    if has_statics:
+        idle = [spec for spec in idle if _may_count_steps(group, spec.order)]
     if idle and above is None:
         raise _unknown_steps(group, f"{idle[0].name!r} has published nothing")
     return begun
@@ -130,7 +133,7 @@ class ShownRun:
         return _without(self.steps, _spans(self.run.dropped))
 
 
-def _judged_dims(root: Contents, published: bool) -> dict[str, set[str]]:
+def _judged_dims(root: Contents, published: bool, has_statics: bool) -> dict[str, set[str]]:
     known: dict[str, str | None] = {}
     dims: dict[str, set[str]] = {}
     for path, group in root.walk():
@@ -138,14 +141,17 @@ def _judged_dims(root: Contents, published: bool) -> dict[str, set[str]]:
         known[path] = own or above
         dims[path] = _restarted_dims(group)
         if own or published:
-            dims[path] |= {own} if own else _ordering_dims(group, above)
+            dims[path] |= {own} if own else _ordering_dims(group, above, has_statics)
     return dims
 
 
-def shown_runs(root: Contents, *, published: bool) -> dict[str, dict[str, ShownRun]]:
+def shown_runs(
+    root: Contents, *, published: bool, has_statics: bool = False
+) -> dict[str, dict[str, ShownRun]]:
     """The runs of each group, by relative path and dimension. Each run is judged by its own steps,
-    and any other dimension shows whole. With `published`, a doubt about the dimension raises."""
-    dims = _judged_dims(root, published)
+    and any other dimension shows whole. With `published`, a doubt about the dimension raises. With
+    `has_statics`, an array that has published nothing is in doubt only if it lies along a time."""
+    dims = _judged_dims(root, published, has_statics)
     found: dict[str, dict[str, ShownRun]] = {path: {} for path in dims}
     for dim in sorted({dim for own in dims.values() for dim in own}):
         runs = runs_along(root, dim)

@@ -405,11 +405,9 @@ def test_a_step_that_fills_a_gap_is_never_half_there(store, name, tmp_path, targ
 def test_words_are_read_as_in_an_export(store, name, tmp_path, target):
     group, words = store.create_group(name), np.array(["Tromsø".encode(), b"Oslo", b" "], "S8")
     array = group.create_array("name", (2, 8), "S1", dims=("at", "c"), attrs={"_FillValue": b" "})
-    mirror = mirroring.Mirror(group, mirroring.opened(target), False, False, 2)
     for own in (words[:2], words[1:], words[:2]):
         array[:] = own.view("S1").reshape(2, 8)
-        with mirror.claim:
-            mirror.update()
+        upwell.mirror_files(group, target)
         upwell.export_files(group, tmp_path / "export.zarr", replace=True)
         exported = xr.load_dataset(tmp_path / "export.zarr")
         xr.testing.assert_identical(xr.load_dataset(target, engine="zarr"), exported)
@@ -449,6 +447,17 @@ def test_recheck_removes_what_an_older_copy_has_brought_back(
     np.testing.assert_equal(of_copy(store_of(target, icechunk)), of_source(run))
 
 
+@pytest.mark.filterwarnings("ignore:Zarr can mark no bytes")
+def test_a_follower_looks_at_words_again_once_they_are_written(store, name, target):
+    group = store.create_group(name)
+    array = group.create_array("name", (1, 1), "S1", dims=("at", "c"), attrs={"_FillValue": b" "})
+    with (mirror := mirroring.Mirror(group, mirroring.opened(target), False, False, 2)).claim:
+        for word in (b"a", b" ", b"b"):
+            array[:] = word
+            mirror.update()
+            assert ("_Encoding" in of_copy(target)["name"][0]) == (word == b" ")
+
+
 def test_icechunks_files_are_synced_before_its_branch_names_them(store, name, target, monkeypatch):
     upwell.mirror_files(run := new_run(store, name, 0), target, icechunk=True)
     old, tip, synced, fsync = files(target), repository(target).lookup_branch("main"), {}, os.fsync
@@ -465,3 +474,32 @@ def test_icechunks_files_are_synced_before_its_branch_names_them(store, name, ta
     assert any(key.startswith("chunks/") for key in changed)
     for key in changed:
         assert (key not in old) in synced.get((target / key).stat().st_ino, ()), key
+
+
+@pytest.mark.parametrize(("dim", "units"), [("ocean_time", "s"), ("n", "days since 2027-01-01")])
+def test_steps_along_an_undeclared_time_are_not_shown_unasked(store, name, target, dim, units):
+    run = store.create_group(name)
+    run.create_array(dim, 2, "f8", dims=dim, attrs={"units": units})[:] = [0, 1]
+    run.create_array("zeta", (2, 4), "f4", dims=(dim, "x"))[0, :2] = 1
+    with pytest.raises(ValueError, match="set_steps"):
+        upwell.mirror_files(run, target)
+    upwell.mirror_files(run, target, unpublished=True)
+    assert of_copy(target)["zeta"][1].shape == (2, 4)
+
+
+def test_a_variable_without_time_shows_its_new_cells(store, name, target):
+    data = xr.Dataset({"depth": ("at", [5.0]), "level": (("time", "at"), [[1.0]])}, {"time": [0]})
+    upwell.to_upwell(data, store.url(name))
+    (group := store[name]).resize(at=2)
+    group["depth"][1] = 7
+    upwell.mirror_files(group, target)
+    assert of_copy(target)["depth"][1].tolist() == [5, 7]
+
+
+def test_a_run_keeps_its_own_steps_in_the_mirror_of_its_parent(store, name, target):
+    run = store.create_group(f"{name}/lagged", steps="step")
+    run.create_array("weight", 2, "f4", dims="time")[:] = 1
+    run.create_array("sst", (2, 0), "f4", dims=("time", "step"))
+    run.append({"sst": np.ones((2, 3))})
+    upwell.mirror_files(store[name], target)
+    assert of_copy(target)["lagged/sst"][1].sum() == 6

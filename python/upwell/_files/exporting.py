@@ -17,7 +17,7 @@ from upwell._files.progress import progress_bar
 from upwell._files.sparing import Guard, files_below
 from upwell._group import Group
 from upwell._interrupts import threads
-from upwell._runs import withdrawn_steps
+from upwell._runs import shown_runs
 from upwell._session import Session
 from upwell._views.posing import posing
 
@@ -149,10 +149,10 @@ def export_files(
             session = posing(session, root.ref, view)
             root = Contents.fetch(session, root.name)
         found = {dim: _cuts(session, root, dim, span) for dim, span in cuts.items()}
-        withdrawn = withdrawn_steps(root)
+        runs = shown_runs(root, published=False)
         arrays = {
             "" if root.lone else join(at, name): Outgoing.of(
-                handles[name], info, own, withdrawn[at], compress
+                handles[name], info, own, runs[at], compress
             )
             for at, group in root.walk()
             for handles in [group.open(session)]

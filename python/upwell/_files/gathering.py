@@ -62,13 +62,23 @@ def _kept_moving(name: str) -> Unavailable:
     return Unavailable(f"{name!r} was being renamed while it was looked up; try again")
 
 
-def gather(session: Session, name: str, levels: int | None = None) -> tuple[Contents, str]:
-    """What to export, and the reference of the highest group that it draws on."""
+def _lineage(session: Session, name: str, levels: int | None) -> tuple[Contents, list[Contents]]:
     for _ in range(MAX_ATTEMPTS):
         root = Contents.fetch(session, name, levels)
         if (parents := _parents(session, root)) is not None:
-            return _with_coordinates_of(session, root, parents)
+            return root, parents
     raise _kept_moving(root.name)
+
+
+def gather(session: Session, name: str, levels: int | None = None) -> tuple[Contents, str]:
+    """What to export, and the reference of the highest group that it draws on."""
+    return _with_coordinates_of(session, *_lineage(session, name, levels))
+
+
+def dated(session: Session, name: str, levels: int | None) -> Contents:
+    """Without its coordinates from above, but with a `reused_at` that covers them."""
+    root, parents = _lineage(session, name, levels)
+    return replace(root, reused_at=_with_coordinates_of(session, root, parents)[0].reused_at)
 
 
 def _parents(session: Session, root: Contents) -> list[Contents] | None:

@@ -16,16 +16,18 @@ from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown
 from upwell._catalog import Contents
 from upwell._fills import MARKER_KEYS, cf_attrs, has_time_units, markers
-from upwell._runs import Withdrawn
+from upwell._runs import ShownRun, common_steps
 from upwell._spec import shape_of
-from upwell._steps import blank, stale_steps, steps_in
+from upwell._steps import blank, stale_steps
 from upwell.errors import Dropped
 
 Indices = Sequence[int]  # They rise.
 
 
-def _without(indices: range, runs: list[_native.Range] | None) -> Indices:
-    return np.setdiff1d(indices, steps_in(runs), assume_unique=True).tolist() if runs else indices
+def _standing(indices: range, run: ShownRun | None) -> Indices:
+    if run is None or not run.run.withdrawn:
+        return indices
+    return [step for span in common_steps((indices,), run.steps) for step in span]
 
 
 def _as_key(indices: Indices) -> Any:
@@ -82,13 +84,13 @@ class Outgoing(Described):
         array: Array,
         info: _native.ArrayInfo,
         cuts: Mapping[str, slice],
-        withdrawn: Withdrawn,
+        runs: Mapping[str, ShownRun],
         compress: bool | None,
     ) -> "Outgoing":
         spec = info.spec
         names = _attributes.note(spec.attributes, "dims", spec.dims)  # One may be repeated.
         taken = tuple(
-            _without(range(length)[cuts.get(dim, cuts.get(name, slice(None)))], withdrawn.get(dim))
+            _standing(range(length)[cuts.get(dim, cuts.get(name, slice(None)))], runs.get(dim))
             for dim, name, length in zip(spec.dims, names, shape_of(spec), strict=False)
         )
         for run in info.dropped:

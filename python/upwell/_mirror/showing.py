@@ -14,19 +14,13 @@ from upwell._files import zarr_target
 from upwell._fills import fill_means_missing
 from upwell._mirror.forms import MARKED, WIDE, Form
 from upwell._mirror.ledger import Ledger
-from upwell._mirror.regions import Region, Runs, both, pairs, runs_of, span, without
-from upwell._runs import runs_along
+from upwell._mirror.regions import Region, pairs, runs_of, span, without
+from upwell._runs import ShownRun, shown_runs, shown_steps
+from upwell._spec import dims_of
 
 MISSING_KEY = "upwell_missing_steps"
 # A chunk is put again for each step that it gains, which costs little up to this size.
 SHARED_CHUNK_BYTES = 64 << 10
-
-
-@dataclass(frozen=True)
-class _Run:
-    key: tuple[str, str]  # The group that holds its dimension, and that.
-    steps: Runs
-    labels: set[int]
 
 
 @dataclass(frozen=True)
@@ -75,25 +69,22 @@ def _spelled(missing: dict[str, list[list[int]]]) -> str:
 def _shown(
     info: _native.ArrayInfo,
     form_of: Callable[[_native.ArrayInfo, bool], Form],
-    runs: dict[str, _Run],
-    unpublished: bool,
+    runs: Mapping[str, ShownRun],
 ) -> Shown:
-    spec, order = info.spec, info.order_dim
-    shape, along = spec.shape, {at: runs[dim] for at, dim in enumerate(spec.dims) if dim in runs}
+    shape, dims = info.spec.shape, dims_of(info.spec)
+    along = {axis: runs[dim] for axis, dim in enumerate(dims) if dim in runs}
     labelled = [axis for axis, run in along.items() if info.id in run.labels]
     for axis, run in along.items():
-        shape[axis] = min(shape[axis], max(run.steps, default=0))
-    region = [span(0, length) for length in shape]
-    for axis in along.keys() - labelled:
-        region[axis] = both(region[axis], along[axis].steps)
-    if order not in along and unpublished:
-        region[order] = without(region[order], runs_of(info.withdrawn))
-    elif order not in along and (info.published or info.withdrawn):
-        region[order] = both(region[order], runs_of(info.published))
-    stale = without(runs_of(info.withdrawn), runs_of(info.rewritten)) if info.late else []
-    region[order] = without(without(region[order], runs_of(info.dropped)), stale)
+        shape[axis] = min(shape[axis], run.steps[-1].stop if run.steps else 0)
+    region = [*map(runs_of, shown_steps(info, runs))]
     form = form_of(info, region != [span(0, length) for length in shape])
-    return Shown(info, shape, region, form, {a: run.key for a, run in along.items()}, labelled)
+    keys = {axis: (run.name, run.dim) for axis, run in along.items()}
+    return Shown(info, shape, region, form, keys, labelled)
+
+
+def _is_idle(run: ShownRun) -> bool:
+    variables = (info for info in run.run.arrays if info.id not in run.labels)
+    return not run.steps and any(runs_of(i.unwritten) != span(0, run.length) for i in variables)
 
 
 def _visible(group: Contents) -> Contents:
@@ -118,11 +109,13 @@ class Showing:
     ) -> None:
         """`known` are the `forms` of an earlier one, which take most of the time to make. `wide`
         names arrays that have proved `TooWide`, and `decoded` chooses those to be read as text."""
-        root, self._unpublished = _visible(root), unpublished
+        root = _visible(root)
+        runs = shown_runs(root, published=not unpublished, has_statics=True)
         self.groups = zarr_target.group_attributes(root)
         self.arrays: dict[str, Shown] = {}
         self.forms: dict[Any, Form] = {}
-        self.idle: list[str] = []  # The runs that have cells, and have published none.
+        idle = {run.name for own in runs.values() for run in own.values() if _is_idle(run)}
+        self.idle = [] if unpublished else sorted(idle)  # They have cells, and have published none.
         # Another form means sending the whole array again, so it keeps its marker for good.
         marked = {entry.id for entry in old.arrays.values() if entry.coding.endswith(MARKED)}
         unmasked = {entry.id for entry in old.arrays.values() if entry.coding.endswith(WIDE)}
@@ -146,38 +139,9 @@ class Showing:
             )
             return self.forms[key]
 
-        runs = self._runs(root)
         for path, info in root.by_path().items():
-            self.arrays[path] = _shown(info, form_of, runs[parent_of(path)], unpublished)
+            self.arrays[path] = _shown(info, form_of, runs[parent_of(path)])
         for path in decoded(self.arrays):
             shown = self.arrays[path]
             form = form_of(shown.info, shown.form.coding.endswith(MARKED), is_decoded=True)
             self.arrays[path] = replace(shown, form=form)
-
-    def _runs(self, root: Contents) -> dict[str, dict[str, _Run]]:
-        """By group and dimension."""
-        dims: dict[str, set[str]] = {}
-        for at, group in root.walk():
-            dims[at] = dims.get(parent_of(at), set()) | {group.steps_dim() or "time"}
-        found: dict[str, dict[str, _Run]] = {at: {} for at in dims}
-        for dim in set[str]().union(*dims.values()):
-            judged: dict[str, _Run] = {}
-            for at, run in runs_along(root, dim).items():
-                if dim in dims[at] and run.has_steps:
-                    judged[run.name] = judged.get(run.name) or self._judged(run, root)
-                    found[at][dim] = judged[run.name]
-        return found
-
-    def _judged(self, run: _native.GroupSteps, root: Contents) -> _Run:
-        holder = root
-        for name in filter(None, run.name.removeprefix(root.name).split("/")):
-            holder = holder.groups[name]
-        labels = _native.labels_of(holder.listing(), run.dim)
-        steps, whole = runs_of(run.published), span(0, run.length)
-        if self._unpublished:
-            steps = without(whole, runs_of(run.withdrawn))
-        elif not steps and any(
-            i.id not in labels and runs_of(i.unwritten) != whole for i in run.arrays
-        ):
-            self.idle.append(run.name)
-        return _Run((run.name, run.dim), steps, labels)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from upwell import _native
 from upwell._catalog import Contents
-from upwell._files.gathering import with_coordinates
+from upwell._files.gathering import dated
 from upwell._runs import only_dim, runs_along
 from upwell._serving.addresses import Address
 from upwell._session import Session
@@ -158,7 +158,4 @@ def read_cells(
 def fetch_dated(session: Session, name: str, levels: int | None = None) -> Contents:
     """A listing's `reused_at` covers only the coordinates of dimensions. This adds the other labels
     that the groups above have for it, such as a mesh's latitudes."""
-    found = Contents.fetch(session, name, levels)
-    if session.snapshot is not None:
-        return found
-    return replace(found, reused_at=with_coordinates(session, found)[0].reused_at)
+    return (dated if session.snapshot is None else Contents.fetch)(session, name, levels)

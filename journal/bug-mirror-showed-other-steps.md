@@ -1,0 +1,15 @@
+# A mirror showed half-written steps, or blanked written ones
+
+**Found** in 0.5.0 by a tester, which was a model.
+
+**How it showed.** A run along an undeclared `ocean_time` was copied before it had published anything. A new station's depth was NaN. A run along `step` was empty in its parent's mirror. A step that was published after a later one
+appeared chunk by chunk.
+
+**Cause.** The mirror had its own rule for which steps show. And it cut a run short only for steps that go, not for a gap that is filled.
+
+**Fix.** Mirrors and exports ask `shown_runs`, as the other readers do. A run ends before a gap while that is filled, so its later steps are hidden for that long.
+
+`published=True` refuses any group whose arrays have published nothing along an undeclared dimension. Mirrors have always copied such masks and grids beside their runs, so they refuse only if the dimension's name or labels
+speak of time. A run along an undeclared dimension with neither still passes for a static field until its first step is published.
+
+**Tests.** The last three in `tests/python/test_mirror.py`, and `test_a_step_that_fills_a_gap_is_never_half_there`.
