@@ -144,7 +144,10 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
   UPWELL_CO_TRY(JudgeDamage(recovery.damage, if_damaged));
 
   // The archive learns of the era first, so that no later recovery can begin the same one.
-  const LogState seed = BeginEra(point, recovery.era, runtime.Random() | 1U, nodes);
+  LogState seed = BeginEra(point, recovery.era, runtime.Random() | 1U, nodes);
+  // No cluster has run here, so this is a backup's copy.
+  if (std::ranges::all_of(markers.pulses, &Pulse::IsFirst))
+    seed.found.set_restored_era(recovery.era);
   UPWELL_CO_TRY(co_await Fence(archive, seed.found, markers, points.newest()));
   UPWELL_CO_TRY(co_await HoldLaterObjects(archive, point, recovery.era));
   UPWELL_CO_TRY(

@@ -27,7 +27,7 @@ Status CheckSameCluster(ClusterIdentity known, ClusterIdentity found) {
   if (found.id != known.id)
     return {Code::kOtherCluster, "another cluster now answers at this address; connect again"};
   // Versions grow with the era, but a restored backup may use the same ones again.
-  if (found.life != known.life && found.era <= known.era)
+  if (found.life != known.life && (found.era <= known.era || found.restored_era > known.era))
     return {Code::kOtherCluster, std::string(kClusterWentBack)};
   return {};
 }

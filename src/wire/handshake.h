@@ -13,9 +13,11 @@ struct ClusterIdentity {
   std::uint64_t id = 0;  // Zero: not known yet.
   std::uint64_t life = 0;
   std::uint32_t era = 0;
+  std::uint32_t restored_era = 0;  // The last that began from a backup. Only nodes know it.
 };
 
-// Fails with kOtherCluster unless `found` is the `known` cluster, or what a recovery made of it.
+// Fails with kOtherCluster unless `found` is the `known` cluster, or what a recovery from its own
+// archive made of it.
 Status CheckSameCluster(ClusterIdentity known, ClusterIdentity found);
 
 inline constexpr std::string_view kClusterWentBack =
