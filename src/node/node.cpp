@@ -330,6 +330,7 @@ class Node {
          relay_.OnBatch(batch);
          pacer_.SetMembersLed(log_.IsCommitter() ? std::ssize(log_.state().members) : 0);
          bookmark_.OnBatch();
+         archive_.OnBatch();
          commits_.OnBatch();
        }}};
   const LogView& log_ = replica_.view();
@@ -371,8 +372,10 @@ class Node {
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
                              pulse_, world_.log, appender_,      counters_};
   Forwarder forwarder_{log_, caller_};
-  CommitService commits_{log_,      options_,      world_.runtime, pacer_,     barriers_, appender_,
-                         bookmark_, checkpointer_, caller_,        forwarder_, counters_};
+  BookmarkWaits bookmark_waits_{log_, options_, bookmark_, witness_list_, pulse_};
+  CommitService commits_{log_,      options_,   world_.runtime,  pacer_,
+                         barriers_, appender_,  bookmark_waits_, checkpointer_,
+                         caller_,   forwarder_, counters_};
   PanelKeeper panel_{log_, options_, world_.runtime, appender_, notes_};
   AdminService admin_{log_, options_, barriers_, appender_, mover_, panel_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
@@ -477,7 +480,8 @@ class Node {
                   .cluster =
                       [this] {
                         const pb::Found& found = log_.state().found;
-                        return ClusterIdentity{found.cluster_id(), found.life(), found.era()};
+                        return ClusterIdentity{found.cluster_id(), found.life(), found.era(),
+                                               found.restored_era()};
                       }},
                  counters_};
   bool listens_ = false;

@@ -78,7 +78,7 @@ Task<Status> ServeArchive(Runtime& runtime, Archive& archive, SourceStore& sourc
       BeginEra(std::move(point), era, runtime.Random() | 1U, RecoveredNodes::kNew);
   ShieldedArchive shielded(archive);
   UPWELL_CO_TRY(co_await shielded.Put(AnchorName(seed.found, {}), {}));
-  UPWELL_CO_TRY(co_await shielded.Put(AnchorName(seed.found, seed.pulse), {}));
+  UPWELL_CO_TRY(co_await shielded.Put(AnchorName(seed.found, {seed.pulse, seed.found.life()}), {}));
   const std::unique_ptr<LogStore> log = MakeMemoryLogStore();
   UPWELL_CO_TRY(co_await log->Trim({seed.last_batch, Encode(seed).SerializeAsString()}));
 

@@ -6,6 +6,7 @@
 #include "base/sabotage.h"
 #include "client/catalog/admin.h"
 #include "client/catalog/snapshots.h"
+#include "client/write/write.h"
 #include "node/archive/archive_names.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"

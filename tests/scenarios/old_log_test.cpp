@@ -13,7 +13,7 @@ using testing::HasSubstr;
 
 class OldLog : public testing::Test {
  protected:
-  OldLog() {
+  explicit OldLog(int nodes = 3) : scenario_(Scenario::Nodes(nodes)) {
     for (const Machine& machine : cluster_.machines) old_disks_.push_back(machine.disk.Copy());
     EXPECT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.whole_step)).ok());
     scenario_.world.RunFor(200ms);
@@ -82,7 +82,8 @@ class OldLog : public testing::Test {
     });
   }
 
-  // The others, with disks as old as the log, go on for that long. Then the first node returns.
+  // The others, with disks as old as the log, are told to go on for that long. Then the first node
+  // returns.
   std::string ExitAfterLogGrewFor(Duration time) {
     PowerOffAll(1ms);
     Machine& first = cluster_.machines.front();
@@ -91,6 +92,7 @@ class OldLog : public testing::Test {
     for (std::size_t i = 1; i < old_disks_.size(); ++i) {
       cluster_.machines[i].disk.Restore(old_disks_[i]);
     }
+    cluster_.node_options().trust_log_through = cluster_.log.last_batch();
     scenario_.world.RunFor(time);
     first.dead = false;
     cluster_.StartAll();
@@ -98,11 +100,17 @@ class OldLog : public testing::Test {
     return first.last_exit.message();
   }
 
-  Scenario scenario_{Scenario::Nodes(3)};
+  Scenario scenario_;
   Cluster& cluster_ = scenario_.cluster;
   User& user_ = scenario_.AddUser("user");
   const SimLogStore::Contents old_log_ = cluster_.log.Copy();
   std::vector<SimDisk::Contents> old_disks_;
+};
+
+// One may fail while the archive is away, and commits are still acknowledged.
+class OldLogOfFour : public OldLog {
+ protected:
+  OldLogOfFour() : OldLog(4) {}
 };
 
 TEST_F(OldLog, StopsTheNodesUntilTheNewerLogIsBack) {
@@ -190,7 +198,7 @@ TEST_F(OldLog, IsNoticedThoughEveryDiskWasSlow) {
   EXPECT_GT(StopsAfterPowerCutWith(before), 0);
 }
 
-TEST_F(OldLog, IsNoticedThoughTheCommittersDiskWasFailing) {
+TEST_F(OldLogOfFour, IsNoticedThoughTheCommittersDiskWasFailing) {
   cluster_.archive.conditions.away = true;
   const SimLogStore::Contents before = cluster_.log.Copy();
   for (Machine& machine : cluster_.machines) machine.disk.conditions.latency = {20ms, 20ms};
@@ -223,21 +231,29 @@ TEST_F(OldLog, IsNotServedByTheOneNodeWhoseDiskWentBackWithIt) {
   EXPECT_EQ(cluster_.log.last_batch(), end);
 }
 
-TEST_F(OldLog, APowerCutThatTakesOneNodeAndTheArchiveStopsNoWrite) {
-  cluster_.archive.conditions.away = true;
-  scenario_.Committer().dead = true;
-  PowerOffAll(1ms);
-  EXPECT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.whole_step)).ok());
+TEST_F(OldLog, APowerCutThatTakesOneNodeAndTheArchiveStopsWritesUntilEitherIsBack) {
+  scenario_.world.RunFor(5s);  // For a first pulse.
+  for (const bool archive_returns : {false, true}) {
+    cluster_.archive.conditions.away = true;
+    Machine& taken = scenario_.Committer();
+    taken.dead = true;
+    PowerOffAll(1ms);
+    EXPECT_EQ(scenario_.Await(scenario_.Read(user_, scenario_.whole_step)).code(),
+              Code::kUnavailable);
+    (archive_returns ? cluster_.archive.conditions.away : taken.dead) = false;
+    cluster_.StartAll();
+    EXPECT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.whole_step)).ok());
+  }
 }
 
-TEST_F(OldLog, IsNotTakenOverByANodeThatWasAway) {
+TEST_F(OldLogOfFour, IsNotTakenOverByANodeThatWasAway) {
   cluster_.archive.conditions.away = true;
   Machine& away = StopOneForMaintenance();
   const SimLogStore::Contents before = cluster_.log.Copy();
   ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.whole_step)).ok());
   scenario_.world.RunFor(200ms);
   const SimLogStore::Contents newest = cluster_.log.Copy();
-  EXPECT_EQ(StopsAfterPowerCutWith(before), 2);
+  EXPECT_EQ(StopsAfterPowerCutWith(before), 3);
   const std::uint64_t end = cluster_.log.last_batch();
   away.dead = false;
   cluster_.StartAll();
@@ -340,6 +356,24 @@ TEST_P(OldLogAndPause, TheNodeWhoseClockStoodStillStopsSoon) {
   paused_.process->Resume();
   scenario_.world.RunFor(10s);
   ExpectAllStop("");
+}
+
+TEST_P(OldLogAndPause, TheNodeWhoseLogHasGrownPastTheLostPulsesLeavesTheArchiveAlone) {
+  paused_.process->Pause();
+  if (std::get<1>(GetParam())) scenario_.world.RunFor(3s);
+  const SimLogStore::Contents before = cluster_.log.Copy();
+  ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.one_chunk)).ok());
+  scenario_.world.RunFor(4s);
+  cluster_.log.Restore(before);
+  scenario_.world.RunFor(5s);
+  const auto objects = cluster_.archive.objects;
+  cluster_.archive.conditions.away = true;
+  paused_.process->Resume();
+  scenario_.world.RunFor(10min);
+  cluster_.archive.conditions.away = false;
+  scenario_.world.RunFor(1min);
+  EXPECT_THAT(paused_.last_exit.message(), HasSubstr("of another log"));
+  EXPECT_TRUE(cluster_.archive.objects == objects);
 }
 
 INSTANTIATE_TEST_SUITE_P(OldLog, OldLogAndPause,

@@ -42,7 +42,7 @@ GuardedArchive::GuardedArchive(const LogView& log, Runtime& runtime, Archive& st
       failed_removals_(counters["archive_failed_removals"]),
       gets_(counters, "archive_get"),
       puts_(counters, "archive_put"),
-      prober_(log, runtime, store),
+      prober_(log, trail_, runtime, store),
       adopter_(log, runtime, *this) {}
 
 auto GuardedArchive::Busy() {
@@ -112,15 +112,16 @@ Task<Result<bool>> GuardedArchive::Holds(std::vector<std::string> names) {
 
 // A copy is made within one place, so the log's pulses form a chain that only one place follows.
 Task<Result<Version>> GuardedArchive::PutPulse(Version position) {
+  const Pulse pulse = trail_.At(position);
   const auto waiting = Waiting();
   UPWELL_CO_LET(sight, co_await Look());
   UPWELL_CO_LET(identity, co_await sight.pinned.archive->Identify());
   UPWELL_CO_TRY(co_await adopter_.Adopt(identity));
   const pb::Found found = log_.state().found;
-  const Status copied = co_await sight.pinned.archive->Copy(
-      AnchorName(found, sight.pulse), PulseName(found.cluster_id(), {position, found.life()}));
+  const Status copied = co_await sight.pinned.archive->Copy(AnchorName(found, sight.pulse),
+                                                            PulseName(found.cluster_id(), pulse));
   if (!copied.ok()) co_return copied.code() == Code::kNotFound ? Away(copied) : copied;
-  co_return sight.pulse;
+  co_return sight.pulse.position;
 }
 
 // Each pulse is looked for the moment that it is logged, so a copy has had no time to get it.
@@ -258,8 +259,9 @@ Task<Status> GuardedArchive::Remove(std::string name) {
 // What the log alone shows to be needed, whatever the caller has worked out.
 void GuardedArchive::AssertUnneeded(const std::string& name) const {
   const LogState& state = log_.state();
-  UPWELL_CHECK(name != AnchorName(state.found, {}) && name != AnchorName(state.found, state.pulse),
-               "removing {}, by which the cluster knows its archive", name);
+  UPWELL_CHECK(
+      name != AnchorName(state.found, {}) && name != AnchorName(state.found, trail_.Logged()),
+      "removing {}, by which the cluster knows its archive", name);
   const std::vector<std::string> parts = absl::StrSplit(name, '/');
   std::uint32_t number = 0;
   if (parts.size() != 3 || !absl::SimpleAtoi(parts[1], &number)) return;
@@ -281,9 +283,11 @@ Task<Result<Markers>> GuardedArchive::Survey() {
 }
 
 Task<Result<std::vector<Version>>> GuardedArchive::OwnPulses() {
-  UPWELL_CO_LET(markers, co_await ReadMarkers(store_, log_.state().found.cluster_id()));
+  const auto markers = co_await ReadMarkers(store_, log_.state().found.cluster_id());
+  if (!markers.ok()) co_return Away(markers.status());
+  UPWELL_CO_TRY(trail_.Check(*markers));
   std::vector<Version> own;
-  for (const Pulse pulse : markers.pulses) {
+  for (const Pulse pulse : markers->pulses) {
     if (pulse.life == log_.state().found.life()) own.push_back(pulse.position);
   }
   co_return own;
@@ -343,9 +347,9 @@ Task<> GuardedArchive::ForgetSight(MonotonicTime at) {
 // place. Only a listing shows a fence, so nothing is confirmed without one. See `PulseKeeper`.
 Task<Result<GuardedArchive::Sight>> GuardedArchive::Look() {
   const auto waiting = Waiting();
-  const Version pulse = log_.state().pulse;
+  const Pulse pulse = trail_.Logged();
   if (Sabotaged("trust-the-path") ||
-      (place_ == 0 && pulse != Version{} && Now() < inspected_at_ + kInspectionLasts &&
+      (place_ == 0 && pulse.position != Version{} && Now() < inspected_at_ + kInspectionLasts &&
        co_await HasAnchor(store_, AnchorName(log_.state().found, pulse)))) {
     UPWELL_CO_LET(pinned, co_await store_.Pin());
     co_return Sight{pinned, pulse};
@@ -357,27 +361,40 @@ Task<Result<GuardedArchive::Sight>> GuardedArchive::Look() {
 Task<Result<GuardedArchive::Sight>> GuardedArchive::Inspect() {
   const auto waiting = Waiting();
   const MonotonicTime began = Now();
-  const Version earlier_pulse = log_.state().pulse;
+  const Pulse earlier_pulse = trail_.Logged();
   UPWELL_CO_LET(pinned, co_await store_.Pin());
   UPWELL_CO_LET(markers, co_await ReadMarkers(*pinned.archive, log_.state().found.cluster_id()));
   UPWELL_CO_TRY(markers.owner);
+  if (const Status same_log = trail_.Check(markers); !same_log.ok()) {
+    inspected_at_ = MonotonicTime::min();
+    exit_.Set(same_log);
+    co_return same_log;
+  }
+  const bool all_are_judged = std::ranges::none_of(markers.pulses, [&](Pulse one) {
+    return one.life == earlier_pulse.life && one.position > log_.state().version;
+  });
   UPWELL_CO_LET(pulse, co_await LoggedPulseIn(markers, earlier_pulse));
   UPWELL_CO_TRY(Judge(markers, pinned.place));
+  // Another node may merely lag. Nothing that it stores counts without the committer's next pulse.
+  if (!all_are_judged && log_.IsCommitter() && !Sabotaged("trust-pulses-by-version")) {
+    inspected_at_ = MonotonicTime::min();
+    co_return Error(Code::kUnavailable, "the archive has a pulse from beyond the end of the log");
+  }
+  trail_.ForgetBefore(earlier_pulse.position);
   place_ = pinned.place;
   billed_ = pinned.billed;
-  inspected_at_ = began;
+  if (all_are_judged) inspected_at_ = began;
   co_return Sight{pinned, pulse, markers};
 }
 
 // A later pulse than the log's proves nothing: it may have gone astray into a copy. But if all are
 // later, this node's log lags.
-Task<Result<Version>> GuardedArchive::LoggedPulseIn(const Markers& markers, Version earlier_pulse) {
+Task<Result<Pulse>> GuardedArchive::LoggedPulseIn(const Markers& markers, Pulse earlier_pulse) {
   for (const MonotonicTime end = Now() + kCatchUpTime;;) {
     const pb::Found& found = log_.state().found;
-    const Pulse logged{log_.state().pulse, found.life()};
-    if (markers.Has(logged)) co_return logged.position;
-    if (earlier_pulse == Version{} || markers.Has({earlier_pulse, logged.life}))
-      co_return earlier_pulse;
+    const Pulse logged = trail_.Logged();
+    if (markers.Has(logged)) co_return logged;
+    if (earlier_pulse.position == Version{} || markers.Has(earlier_pulse)) co_return earlier_pulse;
     const auto oldest = std::ranges::find(markers.pulses, logged.life, &Pulse::life);
     const bool lags = oldest != markers.pulses.end() && *oldest > logged;
     const std::string name = PulseName(found.cluster_id(), logged);

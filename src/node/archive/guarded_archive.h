@@ -9,6 +9,7 @@
 #include "node/archive/hung_reads.h"
 #include "node/archive/markers.h"
 #include "node/archive/prober.h"
+#include "node/archive/pulse_trail.h"
 #include "node/common/exit.h"
 #include "node/replica/log_view.h"
 #include "runtime/archive.h"
@@ -21,12 +22,14 @@ namespace upwell {
 // any instant. Calls then fail with kUnavailable. The real archive is the place that has the log's
 // pulse. A put that succeeds is in it, unless it is one of some `Uploads`, and an object that is
 // not found is really missing. One that keeps failing while others can be read is damaged, and
-// gives kDataLoss. Once a recovery has given the archive to another life of the cluster, it ends
-// the node.
+// gives kDataLoss. Once a recovery has given the archive to another life of the cluster, or
+// another log has stored a pulse there, it ends the node.
 class GuardedArchive final : public ScheduledArchive {
  public:
   GuardedArchive(const LogView& log, Runtime& runtime, Archive& store, ExitSignal& exit,
                  Counters& counters);
+
+  void OnBatch() { trail_.OnBatch(); }  // See `PulseTrail`.
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
@@ -74,7 +77,8 @@ class GuardedArchive final : public ScheduledArchive {
   // Whether each request costs money, as on S3.
   bool is_billed() const { return billed_; }
 
-  // The positions of this life's pulses in whatever is at the path, oldest first.
+  // The positions of this life's pulses in whatever is at the path, oldest first. Fails with
+  // kDataLoss if one is of another log.
   Task<Result<std::vector<Version>>> OwnPulses();
 
   // Whether any cluster has marked the place. It needs no log.
@@ -106,7 +110,7 @@ class GuardedArchive final : public ScheduledArchive {
  private:
   struct Sight {
     Pinned pinned;
-    Version pulse;  // A logged one that it has.
+    Pulse pulse;  // A logged one that it has.
     std::optional<Markers> markers = std::nullopt;
   };
 
@@ -116,7 +120,7 @@ class GuardedArchive final : public ScheduledArchive {
   Task<Result<Bytes>> GuardedGet(std::string name, std::int64_t offset, std::int64_t size);
   Task<Result<Bytes>> TimedGet(std::string name, std::int64_t offset, std::int64_t size);
   Task<Result<Sight>> Inspect();
-  Task<Result<Version>> LoggedPulseIn(const Markers& markers, Version earlier_pulse);
+  Task<Result<Pulse>> LoggedPulseIn(const Markers& markers, Pulse earlier_pulse);
   Status Judge(const Markers& markers, std::uint64_t place);
   Task<Result<Sight>> Look();
   void AssertUnneeded(const std::string& name) const;
@@ -132,6 +136,7 @@ class GuardedArchive final : public ScheduledArchive {
   std::optional<std::uint64_t> place_;  // Where it first found the real archive.
   bool billed_ = false;
   MonotonicTime inspected_at_ = MonotonicTime::min();
+  PulseTrail trail_{log_};
   Prober prober_;
   Duration round_trip_{};
   std::optional<MonotonicTime> round_trip_at_;

@@ -17,12 +17,14 @@ std::string MarkerName(std::uint64_t cluster_id) {
 bool Pulse::IsFirst() const { return position == FirstVersionOfEra(EraOf(position)); }
 
 std::string PulseName(std::uint64_t cluster_id, Pulse pulse) {
-  return fmt::format("{}-{:016x}-{:016x}", MarkerName(cluster_id), Raw(pulse.position), pulse.life);
+  const std::string name =
+      fmt::format("{}-{:016x}-{:016x}", MarkerName(cluster_id), Raw(pulse.position), pulse.life);
+  return pulse.checksum == 0 ? name : fmt::format("{}-{:016x}", name, pulse.checksum);
 }
 
-std::string AnchorName(const pb::Found& found, Version pulse) {
+std::string AnchorName(const pb::Found& found, Pulse pulse) {
   const std::uint64_t id = found.cluster_id();
-  return pulse == Version{} ? MarkerName(id) : PulseName(id, {pulse, found.life()});
+  return pulse.position == Version{} ? MarkerName(id) : PulseName(id, pulse);
 }
 
 Markers::Markers(std::span<const ObjectEntry> entries, std::uint64_t cluster_id)
@@ -33,9 +35,12 @@ Markers::Markers(std::span<const ObjectEntry> entries, std::uint64_t cluster_id)
     const std::vector<std::string> parts = absl::StrSplit(entry.name, '-');
     std::uint64_t position = 0;
     std::uint64_t life = 0;
-    if (parts.size() == 3 && absl::SimpleHexAtoi(parts[1], &position) &&
+    std::uint64_t checksum = 0;
+    const bool has_checksum =
+        parts.size() == 4 && absl::SimpleHexAtoi(parts[3], &checksum) && checksum != 0;
+    if ((parts.size() == 3 || has_checksum) && absl::SimpleHexAtoi(parts[1], &position) &&
         absl::SimpleHexAtoi(parts[2], &life)) {
-      if (parts[0] == MarkerName(cluster_id)) pulses.push_back({Version{position}, life});
+      if (parts[0] == MarkerName(cluster_id)) pulses.push_back({Version{position}, life, checksum});
     } else if (entry.name != MarkerName(cluster_id)) {
       owner = Error(Code::kPermissionDenied,
                     "the archive belongs to another cluster ({}); give each cluster its own",

@@ -22,6 +22,8 @@ inline constexpr Duration kPulsePeriod = 2s;
 struct Pulse {
   Version position{};  // Of the log, so it also tells the era.
   std::uint64_t life = 0;
+  std::uint64_t checksum =
+      0;  // Of the log at that position. Zero in a first one, or below level 6.
   auto operator<=>(const Pulse&) const = default;
 
   // Whether a recovery stored it, and not a cluster that ran.
@@ -30,7 +32,7 @@ struct Pulse {
 std::string PulseName(std::uint64_t cluster_id, Pulse pulse);
 
 // The object that only the real archive has: the log's pulse, or before the first one the marker.
-std::string AnchorName(const pb::Found& found, Version pulse);
+std::string AnchorName(const pb::Found& found, Pulse pulse);
 
 // What an archive's marker folder says to one cluster.
 struct Markers {

@@ -15,7 +15,7 @@ constexpr std::size_t kMostLeftoversPerListing = 16;
 Task<Result<Prober::Listing>> Prober::Probe(std::string start) {
   const std::string probe = fmt::format("{}{}{:016x}", start, kProbeMark, runtime_.Random());
   const Status copied =
-      co_await store_.Copy(AnchorName(log_.state().found, log_.state().pulse), probe);
+      co_await store_.Copy(AnchorName(log_.state().found, trail_.Logged()), probe);
   refused_ = copied.code() == Code::kNoSpace || copied.code() == Code::kIoError;
   if (!copied.ok() && copied.code() != Code::kOutdated)
     co_return Status(Code::kUnavailable, copied.message());

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "node/archive/pulse_trail.h"
 #include "node/replica/log_view.h"
 #include "runtime/archive.h"
 #include "runtime/runtime.h"
@@ -14,8 +15,8 @@ namespace upwell {
 // only where that is, and the page of a listing that shows it is of the real archive.
 class Prober {
  public:
-  Prober(const LogView& log, Runtime& runtime, Archive& store)
-      : log_(log), runtime_(runtime), store_(store) {}
+  Prober(const LogView& log, const PulseTrail& trail, Runtime& runtime, Archive& store)
+      : log_(log), trail_(trail), runtime_(runtime), store_(store) {}
 
   // The objects whose names begin so. The probe vouches for the last page, which has a shard's
   // holds. Fails with kUnavailable if that came from elsewhere.
@@ -37,6 +38,7 @@ class Prober {
   Task<Result<bool>> HoldsGroup(std::vector<std::string> names);
 
   const LogView& log_;
+  const PulseTrail& trail_;
   Runtime& runtime_;
   Archive& store_;
   bool refused_ = false;

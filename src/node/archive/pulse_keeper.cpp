@@ -66,6 +66,17 @@ bool PulseKeeper::Wanted() const {
   return log_.IsCommitter() && log_.state().pulse < log_.state().pulse_wanted;
 }
 
+Task<Status> PulseKeeper::Ask() {
+  pb::Record request;
+  request.mutable_pulse();
+  return appender_.Propose({request});
+}
+
+void PulseKeeper::Want(Version version) {
+  const auto ask = [](PulseKeeper& self) -> Task<> { std::ignore = co_await self.Ask(); };
+  if (log_.state().pulse_wanted < version && asking_.size() == 0) asking_.Spawn(ask(*this));
+}
+
 Task<Status> PulseKeeper::Confirm(const GuardedArchive::Uploads& uploads) {
   for (int tries = 1; !uploads.names.empty(); ++tries) {
     const Result<bool> held = co_await TryToConfirm(uploads.names);
@@ -79,9 +90,7 @@ Task<Status> PulseKeeper::Confirm(const GuardedArchive::Uploads& uploads) {
 
 Task<Result<bool>> PulseKeeper::TryToConfirm(std::vector<std::string> names) {
   if (!Sabotaged("confirm-by-old-pulse")) {
-    pb::Record request;
-    request.mutable_pulse();
-    UPWELL_CO_TRY(co_await appender_.Propose({request}));
+    UPWELL_CO_TRY(co_await Ask());
     const Version wanted = log_.state().pulse_wanted;
     for (const MonotonicTime end = Now() + Patience(); log_.state().pulse < wanted;) {
       if (!co_await log_.NextBatch(end))

@@ -19,6 +19,9 @@ class PulseKeeper {
   // after them, and finds them beside it. No copy that lacks them can then pass for the archive.
   Task<Status> Confirm(const GuardedArchive::Uploads& uploads);
 
+  // Has the committer store a pulse at or after `version` soon. Ask again until the log has one.
+  void Want(Version version);
+
   // Why the archive could not be used when it last tried.
   const Status& trouble() const { return trouble_; }
   // Why old pulses could not be deleted.
@@ -26,6 +29,7 @@ class PulseKeeper {
 
  private:
   Task<Result<bool>> TryToConfirm(std::vector<std::string> names);
+  Task<Status> Ask();
   Task<Status> Beat();
   Task<Status> Watch();
   Task<> NotePlace(std::uint64_t identity);
@@ -43,6 +47,7 @@ class PulseKeeper {
   std::optional<MemberId> noted_under_;  // The committer when this node last noted its place.
   Scope removing_;
   Scope noting_;
+  Scope asking_;
 };
 
 }  // namespace upwell

@@ -242,8 +242,7 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   }
   if (!outcome->status.ok())
     co_return Verdict(pb::CommitResponse::VERDICT_REFUSED, outcome->status);
-  // Should etcd be put back, this disk must know better, even after a power cut.
-  co_await bookmark_.AwaitSynced(/*patience=*/options_.failure_timeout / 4);
+  UPWELL_CO_TRY(co_await bookmark_.AwaitSynced(outcome->version));
   if (EditsCatalog(request)) co_await EndOldLeases(log_, caller_, outcome->version);
   if (log_.state().closed && OnlyRevokes(request))
     UPWELL_CO_TRY(co_await AwaitFlushed(outcome->version));

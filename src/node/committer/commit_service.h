@@ -24,7 +24,7 @@ namespace upwell {
 class CommitService {
  public:
   CommitService(const LogView& log, const NodeOptions& options, Runtime& runtime, Pacer& pacer,
-                Barriers& barriers, Appender& appender, LogBookmark& bookmark,
+                Barriers& barriers, Appender& appender, BookmarkWaits& bookmark,
                 Checkpointer& checkpointer, Caller& caller, Forwarder& forwarder,
                 Counters& counters)
       : log_(log),
@@ -33,7 +33,7 @@ class CommitService {
         pacer_(pacer),
         barriers_(barriers),
         appender_(appender),
-        bookmark_(log, bookmark),
+        bookmark_(bookmark),
         checkpointer_(checkpointer),
         caller_(caller),
         forwarder_(forwarder),
@@ -70,7 +70,7 @@ class CommitService {
   Pacer& pacer_;
   Barriers& barriers_;
   Appender& appender_;
-  BookmarkWaits bookmark_;
+  BookmarkWaits& bookmark_;
   Checkpointer& checkpointer_;
   Caller& caller_;
   Forwarder& forwarder_;

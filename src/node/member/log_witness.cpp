@@ -34,7 +34,7 @@ Task<Status> LogWitness::Await(std::function<Status()> listen) {
   Scope asking;
   if (!trusted_.ready()) asking.Spawn(canvass_.Run(Witnesses(state), Own()));
   // Only a node that runs makes the log grow.
-  while (state.last_batch == batch && !HasHeardEnough() &&
+  while (state.last_batch == batch && !HasHeardEnough(membership_.archive_seen()) &&
          !co_await trusted_.Wait(Now() + timeout / kRoundsPerTimeout)) {
     if (listen) UPWELL_CO_TRY(std::exchange(listen, nullptr)());
     if (Now() > warn_at) {
@@ -48,8 +48,7 @@ Task<Status> LogWitness::Await(std::function<Status()> listen) {
           "node with trust_log_through = {}",
           fmt::join(absent, ", "), batch);
     }
-    const bool archive_may_do = Unheard().empty() || HasMoved() || !list_.Excused(heard_).empty();
-    if (archive_may_do && !HasHeardEnough() && !membership_.archive_seen()) {
+    if (!membership_.archive_seen() && HasHeardEnough(true) && !HasHeardEnough(false)) {
       const Status checked = co_await membership_.CheckLogAgainstArchive();
       if (checked.code() == Code::kDataLoss) co_return checked;
     }
@@ -90,10 +89,10 @@ std::set<NodeId> LogWitness::Unheard() const {
   return nodes;
 }
 
-bool LogWitness::HasHeardEnough() const {
+bool LogWitness::HasHeardEnough(bool with_archive) const {
   const LogState& state = log_.state();
   std::set<NodeId> witnesses = Witnesses(state);
-  if (witnesses.empty() || (Unheard().empty() && membership_.archive_seen())) return true;
+  if (witnesses.empty() || (Unheard().empty() && with_archive)) return true;
   // A machine that was left alone has acknowledged edits with no second bookmark.
   bool has_members = false;
   bool member_heard = false;
@@ -102,17 +101,18 @@ bool LogWitness::HasHeardEnough() const {
     member_heard |= heard_.contains(member.node);
   }
   if (has_members && !member_heard) return false;
-  if (membership_.archive_seen()) {
+  if (with_archive) {
     for (const NodeId node : list_.Excused(heard_)) witnesses.erase(node);
   }
   // Nodes that all have new addresses cannot find each other, so the archive's word must do.
-  if (HasMoved() && membership_.archive_seen()) return true;
+  if (HasMoved() && with_archive) return true;
   const Spacing spacing(state, witnesses);
   std::set<std::size_t> in_doubt;
   for (const NodeId node : witnesses) {
     if (const auto word = heard_.find(node); word == heard_.end() || !word->second)
       in_doubt.insert(spacing.MachineOf(node));
   }
+  if (!in_doubt.empty() && !with_archive && SpansMachines(state)) return false;
   return in_doubt.size() < SureBookmarks(state, spacing.machines().size());
 }
 

@@ -16,10 +16,10 @@
 
 namespace upwell {
 
-// A commit is acknowledged once two machines have its bookmark. So a log has every such commit if
-// all machines but one have checked it against theirs. A disk that is empty or a copy proves
-// nothing. If that leaves more than one machine in doubt, all nodes and the archive must be heard.
-// With three copies, three machines have it, and two may be in doubt.
+// A commit is acknowledged once three machines have its bookmark, or else the archive a pulse. So
+// even if one disk has gone back, a log has every such commit if the archive and all machines but
+// one have checked it. A disk that is empty or a copy proves nothing. If that leaves more than one
+// machine in doubt, all nodes must be heard. With three copies, two of five may be in doubt.
 class LogWitness {
  public:
   LogWitness(const LogView& log, const NodeOptions& options, Caller& caller, Follower& follower,
@@ -42,7 +42,7 @@ class LogWitness {
   NodeId Own() const;
   bool HasMoved() const;
   std::set<NodeId> Unheard() const;
-  bool HasHeardEnough() const;
+  bool HasHeardEnough(bool with_archive) const;
 
   const LogView& log_;
   const NodeOptions& options_;

@@ -104,6 +104,7 @@ Task<Status> Membership::TryOpen() {
     UPWELL_CO_TRY(co_await bookmark_.Load());
     UPWELL_CO_TRY(co_await replica_.LoadSnapshot(log_store_, machine));
     bookmark_.OnBatch();
+    archive_.OnBatch();
     snapshot_loaded_ = true;
     empty_disk_ = !identity.has_value();
   }
@@ -129,6 +130,7 @@ Task<Status> Membership::CheckLogAgainstArchive() {
   const Version logged = state.pulse;
   const auto listed = co_await Within(Now() + kArchiveCheckTimeouts * options_.failure_timeout,
                                       archive_.OwnPulses());
+  if (listed && listed->code() == Code::kDataLoss) co_return listed->status();
   if (!listed || !listed->ok()) co_return Status();
   const std::vector<Version>& pulses = **listed;
   const Version newest = pulses.empty() ? Version{} : pulses.back();

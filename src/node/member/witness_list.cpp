@@ -44,6 +44,8 @@ bool WitnessList::IsLongGone(MemberId member) const {
 pb::Witnesses WitnessList::Survey() {
   const LogState& state = log_.state();
   const auto gone_before = std::exchange(gone_since_, {});
+  // Without any pulse, no start leaves a machine out.
+  const bool knows_all = known_.empty() || state.pulse == Version{};
   std::set<NodeId> named;
   pb::Witnesses list;
   for (const auto& [id, node] : state.nodes) {
@@ -55,9 +57,12 @@ pb::Witnesses WitnessList::Survey() {
       if (IsLongGone(node.member) ||
           Now() > since + kTimeoutsUntilLongGone * options_.failure_timeout) {
         list.add_long_gone(Raw(node.member));
+        known_.erase(id);
         continue;
       }
     }
+    if (knows_all || Version{Raw(node.member)} <= std::max(state.pulse, everywhere_))
+      known_.insert(id);
     if (names_all_) named.insert(id);
   }
   if (!named.empty()) {

@@ -30,6 +30,11 @@ class WitnessList {
   // The nodes that a start need not wait for, given whether each of those heard is sure.
   std::set<NodeId> Excused(const std::map<NodeId, bool>& heard) const;
 
+  // Whether a start would wait for the node although one disk had gone back. For one that is new or
+  // was long gone, that takes a pulse after its registration, or a bookmark on every machine.
+  bool IsKnown(NodeId node) const { return known_.contains(node); }
+  void NoteEverywhere(Version version) { everywhere_ = std::max(everywhere_, version); }
+
  private:
   bool IsLongGone(MemberId member) const;
   pb::Witnesses Survey();
@@ -40,6 +45,8 @@ class WitnessList {
   Disk& disk_;
   const bool names_all_;
   pb::Witnesses list_;
+  std::set<NodeId> known_;
+  Version everywhere_{};
   std::map<MemberId, MonotonicTime> gone_since_;
 };
 

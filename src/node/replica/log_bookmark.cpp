@@ -51,21 +51,30 @@ std::uint64_t BatchReached(const FileEntry& file) {
   return named ? batch : 0;
 }
 
-}  // namespace
-
-bool SpansMachines(const LogState& state) {
-  std::optional<NodeId> first;
+// Of the nodes that are not drained. It stops counting at `most`.
+std::size_t CountMachines(const LogState& state, std::size_t most) {
+  std::vector<NodeId> firsts;
   for (const auto& [id, node] : state.nodes) {
-    if (node.drained || node.member == MemberId{}) continue;
-    if (first && !state.ShareMachine(*first, id)) return true;
-    first = id;
+    if (firsts.size() == most) break;
+    const auto shares = [&](NodeId first) { return state.ShareMachine(first, id); };
+    if (!node.drained && node.member != MemberId{} && std::ranges::none_of(firsts, shares))
+      firsts.push_back(id);
   }
-  return false;
+  return firsts.size();
 }
 
-// Among fewer than five, two failures leave commits with only two bookmarks.
+// Among fewer than five, only one may be in doubt. Of two, the second has the spare bookmark.
+std::size_t SureBookmarksFor(std::size_t copies, const LogState& state, std::size_t machines) {
+  if (CountMachines(state, 3) == 2) return 1;
+  return machines >= VotersFor(copies) ? copies : kFewestCopies;
+}
+
+}  // namespace
+
+bool SpansMachines(const LogState& state) { return CountMachines(state, 2) == 2; }
+
 std::size_t SureBookmarks(const LogState& state, std::size_t machines) {
-  return machines >= VotersFor(state.copies()) ? state.copies() : kFewestCopies;
+  return SureBookmarksFor(state.copies(), state, machines);
 }
 
 Status LogWentBackwards(std::string_view evidence) {
@@ -121,6 +130,7 @@ bool LogBookmark::IsOfThisLog() const {
 }
 
 void LogBookmark::OnBatch() {
+  if (std::exchange(pulse_, log_.state().pulse) != log_.state().pulse) synced_.tried.NotifyAll();
   if (log_.state().copies() == kMostCopies) thrice_through_ = log_.state().last_batch + 1;
   if (loaded_ && loaded_->batch == log_.state().last_batch) {
     batch_differs_ = loaded_->batch_checksum != log_.state().last_checksum;
@@ -199,22 +209,37 @@ void LogBookmark::Hurry(std::uint64_t batch) {
   if (synced_.saved_batch < batch) synced_.awaited.NotifyAll();
 }
 
-Task<> LogBookmark::AwaitSynced(Duration patience) {
-  const std::uint64_t batch = log_.state().last_batch;
+Task<bool> LogBookmark::AwaitSynced(Duration patience, const Backing* backing) {
+  const LogState& state = log_.state();
+  const std::uint64_t batch = state.last_batch;
+  const Version version = state.version;
   Hurry(batch);
   // A log that is put back may say three copies, so three machines must know of any change to two.
   const std::size_t places =
       noted_thrice_ < thrice_through_ && !Sabotaged("two-bookmarks") ? kMostCopies : kFewestCopies;
+  if (!SpansMachines(state) || Sabotaged("no-spare-bookmark")) backing = nullptr;
+  const std::size_t with_spare =
+      SureBookmarksFor(places, state, CountMachines(state, VotersFor(places))) + 1;
+  const auto is_everywhere = [&] {
+    const std::size_t noters = Noters(batch).size();
+    return CountMachines(state, noters + 1) == noters;
+  };
+  const auto is_backed = [&] {
+    return backing == nullptr || state.pulse >= version ||
+           Noters(batch, backing).size() >= with_spare || is_everywhere();
+  };
   // One more is asked soon, so that one which has failed hardly holds up a commit.
-  std::size_t helpers = places - 1;
-  for (MonotonicTime widen_at = Now() + patience / 8; !IsNoted(batch, places);) {
-    AskHelpers(batch, helpers);
+  std::size_t helpers = std::max(places, backing == nullptr ? 0 : with_spare) - 1;
+  for (MonotonicTime widen_at = Now() + patience / 8; !IsNoted(batch, places) || !is_backed();) {
+    if (!AskHelpers(batch, helpers, backing) && backing != nullptr && !is_backed())
+      backing->want_pulse(version);
     co_await synced_.tried.Wait(widen_at);
     if (Now() < widen_at) continue;
     ++helpers;
     widen_at = Now() + patience;
   }
   if (places == kMostCopies) noted_thrice_ = std::max(noted_thrice_, batch);
+  co_return backing != nullptr&& is_everywhere();
 }
 
 bool LogBookmark::IsApart(MemberId member, std::span<const MemberId> others,
@@ -228,21 +253,35 @@ bool LogBookmark::IsApart(MemberId member, std::span<const MemberId> others,
 
 bool LogBookmark::IsStuck() const { return synced_.trying_since < Now() - kStuckAfter; }
 
+bool LogBookmark::IsKnown(MemberId member, const Backing* backing) const {
+  return backing == nullptr || backing->is_known(log_.state().members.at(member).node);
+}
+
+// One of each machine.
+std::vector<MemberId> LogBookmark::Noters(std::uint64_t batch, const Backing* backing) const {
+  const LogState& state = log_.state();
+  std::vector<MemberId> noters;
+  const auto add = [&, by_machine = SpansMachines(state)](MemberId member) {
+    if (state.members.contains(member) && IsKnown(member, backing) &&
+        IsApart(member, noters, by_machine))
+      noters.push_back(member);
+  };
+  if (synced_.saved_batch >= batch) add(log_.self());
+  for (const auto& [member, helper] : helpers_) {
+    if (helper.noted_batch >= batch) add(member);
+  }
+  return noters;
+}
+
 bool LogBookmark::IsNoted(std::uint64_t batch, std::size_t places) {
   const LogState& state = log_.state();
   std::erase_if(helpers_, [&](const auto& helper) {
     return !helper.second.asked && !state.members.contains(helper.first);
   });
-  std::vector<MemberId> noted;  // One of each machine.
+  const std::vector<MemberId> noted = Noters(batch);
   const auto is_apart = [&, by_machine = SpansMachines(state)](MemberId other) {
     return IsApart(other, noted, by_machine);
   };
-  if (synced_.saved_batch >= batch && state.members.contains(log_.self()))
-    noted.push_back(log_.self());
-  for (const auto& [member, helper] : helpers_) {
-    if (helper.noted_batch >= batch && state.members.contains(member) && is_apart(member))
-      noted.push_back(member);
-  }
   if (noted.empty() && synced_.saved_batch < batch) return false;
   if (noted.size() >= places) return true;
   const auto is_stuck = [&](MemberId member) {
@@ -256,23 +295,26 @@ bool LogBookmark::IsNoted(std::uint64_t batch, std::size_t places) {
 }
 
 // Relays get a batch long before their followers do. Then those that answered last come first.
-void LogBookmark::AskHelpers(std::uint64_t batch, std::size_t count) {
+bool LogBookmark::AskHelpers(std::uint64_t batch, std::size_t count, const Backing* backing) {
   const LogState& state = log_.state();
   const bool by_machine = SpansMachines(state);
   const std::set<MemberId>& relays = tree_.place().all_relays;
-  std::vector<std::tuple<bool, std::uint64_t, std::uint64_t>> ranked;
+  std::vector<std::tuple<bool, bool, std::uint64_t, std::uint64_t>> ranked;
   for (const auto& [id, member] : state.members) {
     if (id != log_.self() && state.InGoodStanding(id))
-      ranked.emplace_back(!relays.contains(id), ~helpers_[id].noted_batch, Raw(id));
+      ranked.emplace_back(!IsKnown(id, backing), !relays.contains(id), ~helpers_[id].noted_batch,
+                          Raw(id));
   }
   std::ranges::sort(ranked);
   std::vector<MemberId> members;
   if (state.members.contains(log_.self())) members.push_back(log_.self());
   std::vector<MemberId> neighbours;  // Of those, so they come last.
-  for (const auto& [follows, lag, id] : ranked) {
+  for (const auto& [is_new, follows, lag, id] : ranked) {
     if (members.size() > count) break;
     (IsApart(MemberId{id}, members, by_machine) ? members : neighbours).push_back(MemberId{id});
   }
+  const auto known =
+      std::ranges::count_if(members, [&](MemberId member) { return IsKnown(member, backing); });
   std::erase(members, log_.self());
   members.insert(members.end(), neighbours.begin(), neighbours.end());
   for (const MemberId member : members | std::views::take(count)) {
@@ -281,6 +323,7 @@ void LogBookmark::AskHelpers(std::uint64_t batch, std::size_t count) {
         !std::exchange(helper.asked, true))
       asking_.Spawn(Ask(member));
   }
+  return std::cmp_greater(known, count);
 }
 
 Task<> LogBookmark::Ask(MemberId member) {

@@ -1,6 +1,7 @@
 // Remembers, on a node's disk, how far the node has read the log.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -58,10 +59,17 @@ class LogBookmark {
   // Moves the bookmark along with the log. Requires that `Check` passed.
   Task<> Run();
 
+  // What stands in for the spare bookmark. See `SureBookmarks`.
+  struct Backing {
+    std::function<bool(NodeId)> is_known;  // As in `WitnessList`.
+    std::function<void(Version)> want_pulse;
+  };
+
   // Waits until the log's present end is in synced bookmarks on as many machines as a shard has
   // copies, or on as many nodes if the cluster has one machine. If fewer are up with a disk that
-  // works, those will do. It asks one more member whenever `patience` runs out.
-  Task<> AwaitSynced(Duration patience);
+  // works, those will do. It asks one more member whenever `patience` runs out. With `backing`, it
+  // also waits for the spare bookmark or a pulse, and gives whether every machine has noted it.
+  Task<bool> AwaitSynced(Duration patience, const Backing* backing);
   Answered<BookmarkMethod> Note(const pb::BookmarkRequest& request);
 
  private:
@@ -87,8 +95,11 @@ class LogBookmark {
   // Requires members that are not gone.
   bool IsApart(MemberId member, std::span<const MemberId> others, bool by_machine) const;
   bool IsStuck() const;
+  bool IsKnown(MemberId member, const Backing* backing) const;
+  std::vector<MemberId> Noters(std::uint64_t batch, const Backing* backing = nullptr) const;
   bool IsNoted(std::uint64_t batch, std::size_t places);
-  void AskHelpers(std::uint64_t batch, std::size_t count);
+  // Gives whether it found that many known ones, on machines of their own.
+  bool AskHelpers(std::uint64_t batch, std::size_t count, const Backing* backing);
   Task<> Ask(MemberId member);
   void Hurry(std::uint64_t batch);
   Task<Status> Stamp();
@@ -112,6 +123,7 @@ class LogBookmark {
   std::int64_t next_slot_ = 0;        // Never the one that holds the newest place.
   std::uint64_t thrice_through_ = 0;  // The batch after the last that left three copies.
   std::uint64_t noted_thrice_ = 0;
+  Version pulse_{};
   Track written_;
   Track synced_;
   std::map<MemberId, Helper> helpers_;
@@ -121,7 +133,9 @@ class LogBookmark {
 // Whether the nodes that are not drained are on several machines.
 bool SpansMachines(const LogState& state);
 
-// On how many of that many machines each commit is taken to have a bookmark.
+// On how many of that many machines each commit is taken to have a bookmark. It gets a spare one
+// besides, for a disk that goes back and passes for the original. A commit that gets fewer waits
+// for a pulse instead, so a start that leaves a machine out must also hear the archive.
 std::size_t SureBookmarks(const LogState& state, std::size_t machines);
 
 // What a node says as it stops. `evidence` says how it knows.
