@@ -67,7 +67,9 @@ Status Init(const Arguments& arguments) {
 Result<Candidate> OwnCandidate(const Arguments& arguments, const Settings& settings) {
   Candidate own{.founders = settings.etcd,
                 .host = ValueOr(arguments, "host", ""),
-                .rack = settings.node.rack};
+                .rack = settings.node.rack,
+                .machine = settings.node.machine,
+                .boot_id = BootId()};
   const auto host_of = [&](std::int64_t place) { return ParseAddress(own.founders[place])->host; };
   if (arguments.contains("member")) {
     if (!own.host.empty())
@@ -87,9 +89,11 @@ Result<Candidate> OwnCandidate(const Arguments& arguments, const Settings& setti
     own.founder = places.front();
     own.host = host_of(places.front());
   }
-  if (own.host.empty()) own.host = NotedHost(settings.etcd_dir);
+  const std::string noted = own.host.empty() ? NotedHost(settings.etcd_dir) : "";
+  const bool is_clone = !noted.empty() && Resolves(noted) && !IsThisMachine(noted);
+  if (own.host.empty() && !is_clone) own.host = noted;
   // A member whose name does not resolve just now must not stand by under another.
-  if (own.host.empty() && !HasEtcdLog(settings.etcd_dir))
+  if (own.host.empty() && (is_clone || !HasEtcdLog(settings.etcd_dir)))
     own.host =
         settings.node.address.empty() ? HostName() : ParseAddress(settings.node.address)->host;
   if (places.size() > 1 || own.host.empty() || (arguments.contains("found") && !own.founder)) {

@@ -23,6 +23,10 @@ Task<std::optional<std::string>> EtcdServers::Look(bool everywhere) {
       members_[place].name = address;
     }
     members_[place].outlook = Outlook(*view, place);
+    const pb::MemberReport report =
+        view->HasReport(place) ? view->reports[place] : pb::MemberReport();
+    members_[place].machine = report.machine();
+    members_[place].boot_id = report.boot_id();
   }
   co_return FormatRoster(view->roster);
 }

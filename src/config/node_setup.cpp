@@ -115,7 +115,8 @@ Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& set
     return OpenEtcdLogStore(runtime, {.endpoints = std::move(endpoints),
                                       .prefix = settings.etcd_prefix,
                                       .tls = setup.credentials.etcd,
-                                      .on_this_machine = std::move(here)});
+                                      .on_this_machine = std::move(here),
+                                      .precedes = BatchPrecedes});
   };
   std::vector<std::size_t> here;
   for (std::size_t i = 0; i < settings.etcd.size(); ++i) {

@@ -38,7 +38,7 @@ Result<bool> HaveSameKeys(const EtcdEnsemble& ensemble, int one, int other) {
   return false;
 }
 
-Task<Result<std::uint64_t>> CheckChain(LogStore& log) {
+Task<Status> CheckChain(LogStore& log) {
   UPWELL_CO_LET(end, co_await log.Barrier());
   UPWELL_CO_LET(snapshot, co_await log.ReadSnapshot());
   std::optional<std::uint64_t> checksum;
@@ -53,12 +53,24 @@ Task<Result<std::uint64_t>> CheckChain(LogStore& log) {
       ++last;
     }
   }
-  co_return end;
+  co_return Status();
+}
+
+// Checks one member's copy of Upwell's log against the log's own checksums.
+Result<bool> HasSoundLog(const EtcdEnsemble& ensemble, int member, const std::string& prefix) {
+  UPWELL_LET(runtime, HostRuntime::Create());
+  UPWELL_LET(log, OpenEtcdLogStore(*runtime, {.endpoints = {ensemble.ClientAddress(member)},
+                                              .prefix = prefix,
+                                              .tls = ensemble.tls()}));
+  const Status checked = runtime->Run(CheckChain(*log));
+  if (checked.ok() || checked.code() == Code::kDataLoss) return checked.ok();
+  return Status(Code::kUnavailable, checked.message());
 }
 
 }  // namespace
 
-Result<bool> IsOutvoted(const EtcdEnsemble& ensemble, int member, const std::vector<int>& others) {
+Result<bool> IsOutvoted(const EtcdEnsemble& ensemble, int member, const std::vector<int>& others,
+                        const std::string& prefix) {
   Status unheard;
   const auto compare = [&](int one, int other) {
     const Result<bool> same = HaveSameKeys(ensemble, one, other);
@@ -66,10 +78,17 @@ Result<bool> IsOutvoted(const EtcdEnsemble& ensemble, int member, const std::vec
     return same.ok() ? std::optional(*same) : std::nullopt;
   };
   std::vector<int> differing;
+  bool has_twin = false;
   for (const int other : others) {
     const std::optional<bool> same = compare(member, other);
-    if (same == true) return false;
-    if (same == false) differing.push_back(other);
+    has_twin |= same == true;
+    if (same != false) continue;
+    UPWELL_LET(is_sound, HasSoundLog(ensemble, other, prefix));
+    if (is_sound) differing.push_back(other);
+  }
+  if (!differing.empty()) {
+    UPWELL_LET(is_sound, HasSoundLog(ensemble, member, prefix));
+    if (!is_sound) return true;
   }
   for (const int one : differing) {
     const auto is_alike = [&](int other) {
@@ -77,11 +96,12 @@ Result<bool> IsOutvoted(const EtcdEnsemble& ensemble, int member, const std::vec
     };
     if (std::ranges::count_if(differing, is_alike) > ensemble.size() / 2) return true;
   }
-  UPWELL_TRY(unheard);
+  if (!has_twin) UPWELL_TRY(unheard);
   return false;
 }
 
-std::optional<int> FindOutvoted(EtcdEnsemble& ensemble, std::vector<int> members) {
+std::optional<int> FindOutvoted(EtcdEnsemble& ensemble, std::vector<int> members,
+                                const std::string& prefix) {
   const auto is_silent = [&](int member) {
     if (ensemble.Control({member}, {"endpoint", "status", kTimeToGlance}).ok()) return false;
     spdlog::warn("the etcd member at {} does not answer, so its keys are not compared",
@@ -103,7 +123,7 @@ std::optional<int> FindOutvoted(EtcdEnsemble& ensemble, std::vector<int> members
     for (const int member : members) {
       std::vector<int> others = members;
       std::erase(others, member);
-      const Result<bool> outvoted = IsOutvoted(ensemble, member, others);
+      const Result<bool> outvoted = IsOutvoted(ensemble, member, others, prefix);
       if (outvoted.ok() ? *outvoted : SkipsEntries(ensemble, member, others)) {
         found = member;
         return {};
@@ -135,13 +155,26 @@ bool SkipsEntries(const EtcdEnsemble& ensemble, int member, const std::vector<in
   return false;
 }
 
-Result<std::uint64_t> CheckLogOf(const EtcdEnsemble& ensemble, int member,
-                                 const std::string& prefix) {
-  UPWELL_LET(runtime, HostRuntime::Create());
-  UPWELL_LET(log, OpenEtcdLogStore(*runtime, {.endpoints = {ensemble.ClientAddress(member)},
-                                              .prefix = prefix,
-                                              .tls = ensemble.tls()}));
-  return runtime->Run(CheckChain(*log));
+Status MoveLeadOffDamage(const EtcdEnsemble& ensemble, const std::vector<int>& members,
+                         const std::string& prefix, std::optional<int> only) {
+  const auto states = ensemble.Control(members, {"endpoint", "status", "-w=json", kTimeToGlance});
+  if (!states.ok()) return {};
+  const std::vector<std::uint64_t> ids = JsonNumbers(*states, "member_id");
+  const auto leads = std::ranges::find(ids, JsonNumber(*states, "leader"));
+  if (ids.size() != members.size() || leads == ids.end()) return {};
+  const int leader = members[leads - ids.begin()];
+  const auto is_found = [&](int member, bool sound) {
+    const Result<bool> found = HasSoundLog(ensemble, member, prefix);
+    return found.ok() && *found == sound;
+  };
+  if (only.value_or(leader) != leader || !is_found(leader, /*sound=*/false)) return {};
+  spdlog::warn("the etcd member at {} has damaged data; restart it",
+               ensemble.ClientAddress(leader));
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (members[i] != leader && is_found(members[i], /*sound=*/true))
+      return ensemble.Control(members, {"move-leader", fmt::format("{:x}", ids[i])}).status();
+  }
+  return {};
 }
 
 }  // namespace upwell

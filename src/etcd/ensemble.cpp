@@ -80,16 +80,21 @@ EtcdEnsemble EtcdEnsemble::WithClientAddress(int member, std::string address) co
 
 Result<std::vector<std::string>> EtcdEnsemble::Command(int member,
                                                        const std::filesystem::path& data_dir,
-                                                       bool founding) const {
+                                                       bool founding,
+                                                       const std::string& token) const {
   UPWELL_LET(etcd, FindEtcd());
   Words peers;
-  for (const Member& peer : members_) peers.push_back(NameOf(peers.size()) + "=" + Url(peer.peer));
+  for (int peer = 0; peer < size(); ++peer) {
+    const std::string suffix = token.empty() || peer == member ? "" : "." + token;
+    peers.push_back(NameOf(peer) + suffix + "=" + PeerUrl(peer));
+  }
   const Member& own = members_[member];
   Words command = {kNoProxy, etcd.server, "--data-dir", data_dir};
   const auto set = [&](const std::string& flag, const auto& value) {
     command.push_back(fmt::format("--{}={}", flag, value));
   };
   set("name", NameOf(member));
+  if (!token.empty()) set("initial-cluster-token", token);
   set("listen-client-urls", Url(ListenAddress(own.client)));
   set("advertise-client-urls", Url(own.client));
   set("listen-peer-urls", Url(PeerListenAddress(member)));
@@ -167,7 +172,8 @@ Result<std::vector<EtcdEnsemble::Identity>> EtcdEnsemble::ListMembers(int asked)
     // Id, state, name, peer URL, client URL, whether it is a learner.
     const Words fields = absl::StrSplit(line, ", ");
     if (fields.size() == 6)
-      listed.push_back({fields[0], fields[5] == "true", fields[3], fields[2]});
+      listed.push_back(
+          {fields[0], fields[5] == "true", fields[3], fields[2].substr(0, fields[2].find('.'))});
   }
   return listed;
 }

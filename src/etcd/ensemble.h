@@ -70,9 +70,10 @@ class EtcdEnsemble {
   // The same members, except that one of them serves its clients at `address`.
   EtcdEnsemble WithClientAddress(int member, std::string address) const;
 
-  // With `founding`, an empty `data_dir` starts a new etcd.
+  // With `founding`, an empty `data_dir` starts a new etcd. Its identity and its members' follow
+  // from the addresses and the `token`, which shows in the names of those that have yet to start.
   Result<std::vector<std::string>> Command(int member, const std::filesystem::path& data_dir,
-                                           bool founding) const;
+                                           bool founding, const std::string& token = "") const;
 
   // Waits until a write through any of `members` has committed, and that member has applied it.
   Status AwaitWrite(const std::vector<int>& members, const Watch& watch);
@@ -87,6 +88,7 @@ class EtcdEnsemble {
   // predecessors, and fails with kDataLoss unless the member itself votes.
   Result<std::vector<std::string>> Predecessors(int member, int asked) const;
 
+  Result<std::vector<Identity>> ListMembers(int asked) const;
   Result<Seating> SeatingAt(int asked) const;
 
   // For the command of a newcomer, which must name just the members that etcd has now.
@@ -98,8 +100,6 @@ class EtcdEnsemble {
   Status Retry(const Watch& watch, const std::function<Status()>& attempt);
 
  private:
-  Result<std::vector<Identity>> ListMembers(int asked) const;
-
   std::vector<Member> members_;
   TlsFiles tls_;
   bool from_roster_;

@@ -31,6 +31,11 @@ constexpr const char* kTrial = "trial";  // Names a `Daemon`.
 // A start with all members is the surer one, so those that are only late get this long.
 constexpr Duration kTimeForLatecomers = 5s;
 
+// For good, since a power cut must not bring it back.
+Status RemoveMark(const fs::path& dir, std::string_view mark) {
+  return fs::remove(dir / mark) ? SyncDirectory(dir) : Status();
+}
+
 // A member under one roster. Its calls fail with kOutdated once that has changed.
 class OwnMember {
  public:
@@ -48,6 +53,7 @@ class OwnMember {
   bool Runs(int member) const {
     return runtime_.Run(CallMember(place_, roster_, member)).state == State::kRunning;
   }
+  Result<std::string> AgreeOnToken() const;
   Result<NextStep> Decide(std::vector<int>& running) const;
   Status TryDisk() const;
   void AwaitStopOfOthers() const;
@@ -65,7 +71,12 @@ class OwnMember {
 };
 
 Result<std::vector<std::string>> OwnMember::AwaitCommand() {
-  if (fs::remove(dir_ / kFounding)) return ensemble_.Command(index_, dir_, /*founding=*/true);
+  if (fs::exists(dir_ / kFounding) && roster_.generation == 0) {
+    UPWELL_LET(token, AgreeOnToken());
+    UPWELL_TRY(RemoveMark(dir_, kFounding));
+    return ensemble_.Command(index_, dir_, /*founding=*/true, token);
+  }
+  UPWELL_TRY(RemoveMark(dir_, kFounding));
   Status sound;
   for (;;) {
     if (IsAhead(dir_)) AwaitStopOfOthers();
@@ -97,8 +108,28 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
     if (joined.code() != Code::kOutdated && !IsAhead(dir_) && place_.roster() == roster_)
       return joined;
   }
-  fs::remove(dir_ / kTrusted);
+  UPWELL_TRY(RemoveMark(dir_, kTrusted));
   return ensemble_.Command(index_, dir_, /*founding=*/false);
+}
+
+// One founder draws it, so that no member of an earlier etcd at these addresses is let in. That is
+// the first one, unless a majority has waited for it in vain.
+Result<std::string> OwnMember::AgreeOnToken() const {
+  std::vector<int> running;
+  const auto decide = [&](const Hearing& hearing) {
+    running = MembersIn(hearing.roll, State::kRunning);
+    const std::vector<int> waiting = MembersIn(hearing.roll, State::kWaiting);
+    const bool is_next = waiting.front() == index_ && hearing.lasted >= kTimeForLatecomers &&
+                         waiting.size() >= MajorityOf(hearing.roll.size());
+    return !running.empty() || index_ == 0 || is_next ? NextStep::kStart : NextStep::kWait;
+  };
+  for (;; std::this_thread::sleep_for(200ms)) {
+    UPWELL_LET(step, runtime_.Run(AwaitTurn(place_, index_, {State::kWaiting}, decide)));
+    if (step == NextStep::kNewRoster) return Status(Code::kOutdated, "the members have changed");
+    if (running.empty()) return fmt::format("{:016x}", runtime_.Random());
+    Result<std::string> token = runtime_.Run(AskForToken(place_, running.front()));
+    if (token.ok()) return token;
+  }
 }
 
 Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
@@ -237,6 +268,11 @@ Result<std::vector<std::string>> AwaitMemberCommand(const MemberOptions& options
   UPWELL_TRY(PrepareCertificates(options));
   UPWELL_LET(runtime, HostRuntime::Create());
   UPWELL_LET(place, OwnPlace::Open(*runtime, options));
+  for (bool has_warned = false;; std::this_thread::sleep_for(1s)) {
+    const Status own = runtime->Run(CheckAddressIsOwn(*place));
+    if (own.ok()) break;
+    if (!std::exchange(has_warned, true)) spdlog::warn("waiting to start: {}", own.message());
+  }
   for (;;) {
     auto command = OwnMember(*place, runtime->Run(StandBy(*place))).AwaitCommand();
     if (command.code() != Code::kOutdated) return command;

@@ -71,8 +71,11 @@ Status CertifyMembers(const Settings& settings) {
     fs::remove_all(draft, ignored);
   };
   UPWELL_TRY(GenerateCredentials(draft, plan));
-  fs::remove_all(plan.keep / "etcd");
-  fs::rename(draft / "etcd", plan.keep / "etcd");
+  // The members' key stays the same, and must not be missing at any moment.
+  fs::create_directory(plan.keep / "etcd", draft / "etcd");
+  for (const auto& file : std::vector(fs::directory_iterator(draft / "etcd"), {}))
+    fs::rename(file, plan.keep / "etcd" / file.path().filename());
+  UPWELL_TRY(SyncDirectory(plan.keep / "etcd"));
   return SyncDirectory(plan.keep);
 }
 
@@ -110,7 +113,7 @@ OwnPlace::OwnPlace(HostRuntime& runtime, const MemberOptions& options, TlsFiles 
       saved_(ReadNote(dir_ / kRosterNote)) {
   finder_.Believe(RosterIn(saved_));
   if (const auto note = ReadWholeFile(dir_ / kLeftNote); note.ok()) left_ = RosterIn(*note);
-  if (!absl::SimpleAtoi(ReadNote(dir_ / kFoundedNote), &refuted_through_)) refuted_through_ = 0;
+  if (!absl::SimpleAtoi(ReadNote(dir_ / kFoundedNote), &founded_)) founded_ = 0;
 }
 
 EtcdRoster OwnPlace::RosterIn(std::string_view note) const {
@@ -127,7 +130,7 @@ EtcdEnsemble OwnPlace::EnsembleOf(const EtcdRoster& roster) const {
 
 void OwnPlace::Hear(std::string_view text) {
   const std::optional<EtcdRoster> heard = ParseRoster(text, roster().members.size());
-  if (!heard) return;
+  if (!heard || heard->generation <= founded_) return;
   finder_.Hear(*heard);
   if (heard->generation <= std::max(roster().generation, refuted_through_)) return;
   finder_.Believe(*heard);

@@ -80,6 +80,7 @@ class OwnPlace {
   std::string saved_;
   std::optional<EtcdRoster> left_;
   std::uint64_t refuted_through_ = 0;  // A generation.
+  std::uint64_t founded_ = 0;          // Rosters up to this generation are of an earlier etcd.
 };
 
 }  // namespace upwell

@@ -7,8 +7,12 @@
 #include "etcd/comparison.h"
 #include "etcd/member_directory.h"
 #include "etcd/programs.h"
+#include "etcd/roll_call.h"
 #include "etcd/wal.h"
+#include "host/address.h"
+#include "host/services/etcd_log_store.h"
 #include "host/services/etcd_roster.h"
+#include "os/machine.h"
 #include "os/process.h"
 
 namespace upwell {
@@ -17,7 +21,8 @@ namespace {
 namespace fs = std::filesystem;
 using Words = EtcdEnsemble::Words;
 
-constexpr Duration kFirstStillTime = 5s;  // It doubles with each try.
+constexpr Duration kFirstStillTime = 5s;   // It doubles with each try.
+constexpr Duration kTimeForLearner = 15s;  // To open its port, once it has been added.
 
 // Of a member's log and snapshots.
 fs::file_time_type LastChange(const fs::path& data_dir) {
@@ -72,6 +77,7 @@ class Rejoining {
     }
     UPWELL_TRY(CheckCanJoinAnew());
     UPWELL_TRY(CheckHasPlace(watch_others_));
+    UPWELL_TRY(ClearWay());
     UPWELL_TRY(TakeNewIdentity());
     const Status status = CatchUp(Duration::max());
     return status.code() == Code::kDataLoss ? Status(Code::kUnavailable, status.message()) : status;
@@ -98,7 +104,7 @@ class Rejoining {
     return output;
   }
 
-  // A batch that they have passed and no longer hold was trimmed. One of them may be damaged.
+  // Any of them may be damaged.
   Status ProtectWrites(const MemberLog& log) {
     const std::optional<LoggedAppend>& last = log.last_append;
     if (!last) return {};
@@ -106,7 +112,10 @@ class Rejoining {
     for (const int other : others_) {
       UPWELL_LET(their_head, AwaitValue(other, last->head_key));
       UPWELL_LET(batch, AwaitValue(other, last->key));
-      if (their_head >= last->head && (batch.empty() || batch == last->batch)) return {};
+      if (their_head >= last->head && batch == last->batch) return {};
+      const std::string prefix = last->head_key.substr(0, last->head_key.rfind(HeadKey("")));
+      UPWELL_LET(trimmed, AwaitValue(other, SnapshotKey(prefix)));
+      if (trimmed > last->head) return {};
       head = std::max(head, their_head);
     }
     // A full etcd has refused the batch that would follow theirs.
@@ -174,28 +183,29 @@ class Rejoining {
     return fit;
   }
 
-  // The leader sends its whole database to a member that is far behind, and with it any damage,
-  // which would then have the majority. The others may be only two, so the checksums must decide.
-  Status AvoidDamagedLeader() {
-    const auto states =
-        ensemble_.Control(others_, {"endpoint", "status", "-w=json", "--command-timeout=5s"});
-    if (!states.ok()) return {};
-    const std::vector<std::uint64_t> ids = JsonNumbers(*states, "member_id");
-    if (ids.size() != others_.size()) return {};
-    const std::size_t leader = std::ranges::find(ids, JsonNumber(*states, "leader")) - ids.begin();
-    for (std::size_t i = 0; i < ids.size() && leader < ids.size(); ++i) {
-      if (i == leader) continue;
-      const Result<std::uint64_t> sound = CheckLogOf(ensemble_, others_[i], prefix_);
-      if (!sound.ok()) continue;
-      const Result<std::uint64_t> leaders = CheckLogOf(ensemble_, others_[leader], prefix_);
-      if (leaders.ok() ? *leaders >= *sound : leaders.code() != Code::kDataLoss) break;
-      spdlog::warn("the etcd member at {} has damaged data; restart it",
-                   ensemble_.ClientAddress(others_[leader]));
-      return ensemble_.Retry(watch_others_, [&] {
-        return ensemble_.Control(others_, {"move-leader", fmt::format("{:x}", ids[i])}).status();
-      });
-    }
-    return {};
+  // An etcd that joins must resolve every member's name, and etcd takes only one learner at a time.
+  // The others have just committed a write, so they lack nothing that a removed member has.
+  Status ClearWay() {
+    UPWELL_LET(runtime, HostRuntime::Create());
+    MonotonicTime learner_seen = runtime->Now();
+    return ensemble_.Retry(watch_others_, [&]() -> Status {
+      UPWELL_LET(own, ensemble_.IdentityOf(member_, others_.front()));
+      UPWELL_LET(listed, ensemble_.ListMembers(others_.front()));
+      for (const Identity& one : listed) {
+        const auto is_it = [&](int other) { return ensemble_.PeerUrl(other) == one.peer_url; };
+        if (one.id == own.id || std::ranges::any_of(others_, is_it)) continue;
+        const std::string address = one.peer_url.substr(one.peer_url.rfind('/') + 1);
+        UPWELL_LET(parsed, ParseAddress(address));
+        if (!one.learner && Resolves(parsed.host)) continue;
+        if (one.learner && runtime->Run(Listens(*runtime, address))) learner_seen = runtime->Now();
+        if (one.learner && runtime->Now() < learner_seen + kTimeForLearner)
+          return Error(Code::kUnavailable, "{} is joining", address);
+        spdlog::warn("removing {} from etcd, since it is gone and keeps others from joining",
+                     address);
+        UPWELL_TRY(ensemble_.Control(others_, {"member", "remove", one.id}));
+      }
+      return {};
+    });
   }
 
   Status TakeNewIdentity() {
@@ -216,7 +226,10 @@ class Rejoining {
   // Fails with kDataLoss if the member cannot run on its data, or comes to other keys than the
   // rest.
   Status CatchUp(Duration still_time) {
-    if (!MayVote(dir_)) UPWELL_TRY(AvoidDamagedLeader());
+    if (!MayVote(dir_)) {
+      UPWELL_TRY(ensemble_.Retry(watch_others_,
+                                 [&] { return MoveLeadOffDamage(ensemble_, others_, prefix_); }));
+    }
     UPWELL_LET(held, HoldLoopbackAddress());
     EtcdEnsemble hidden = ensemble_.WithClientAddress(member_, held.address);
     UPWELL_LET(command, hidden.Command(member_, dir_, /*founding=*/false));
@@ -248,9 +261,16 @@ class Rejoining {
     }));
     UPWELL_TRY(CheckHasPlace(watch));
     UPWELL_TRY(MarkMayVote(dir_));
-    UPWELL_TRY(ChangeMembers(watch, [](const Identity& now) {
-      return now.learner ? Words{"member", "promote", now.id} : Words{};
-    }));
+    // etcd refuses until the learner has caught up, which may take any time.
+    Status promoted(Code::kTimedOut, "it does not catch up");
+    for (auto changed = fs::file_time_type::min();
+         promoted.code() == Code::kTimedOut &&
+         std::exchange(changed, LastChange(dir_)) < LastChange(dir_);) {
+      promoted = ChangeMembers(watch, [](const Identity& now) {
+        return now.learner ? Words{"member", "promote", now.id} : Words{};
+      });
+    }
+    UPWELL_TRY(promoted);
     UPWELL_TRY(ensemble_.Retry(watch, [&]() -> Status {
       UPWELL_LET(ids, ensemble_.Predecessors(member_, others_.front()));
       if (!ids.empty()) UPWELL_TRY(CheckHasPlace(watch));
@@ -288,7 +308,7 @@ class Rejoining {
   }
 
   Status CompareKeys(const EtcdEnsemble& hidden) const {
-    UPWELL_LET(outvoted, IsOutvoted(hidden, member_, others_));
+    UPWELL_LET(outvoted, IsOutvoted(hidden, member_, others_, prefix_));
     if (!outvoted) return {};
     return Error(Code::kDataLoss, "{} has other keys than the rest of etcd", dir_.string());
   }

@@ -108,6 +108,40 @@ Task<bool> Listens(HostRuntime& runtime, std::string address) {
   co_return stream && stream->ok();
 }
 
+bool IsPortFree(OwnPlace& place, const std::string& address) {
+  return Listen(place.runtime().poller(), ListenAddress(address), place.tls()).ok();
+}
+
+Task<Status> CheckAddressIsOwn(OwnPlace& place) {
+  const Candidate& own = place.options().own;
+  const std::optional<std::string> client = AddressIn(own, place.index().value_or(0));
+  if (!client || IsThisMachine(own.host)) co_return Status();
+  // The address may be mapped to this machine, as to a container.
+  const std::string address = PeerAddressOf(*client);
+  UPWELL_CO_LET(listener, Listen(place.runtime().poller(), ListenAddress(address), place.tls()));
+  const std::string nonce = fmt::format("{:016x}\n", place.runtime().Random());
+  Scope serving;
+  serving.Spawn(ServeHttp(*listener, [&](HttpRequest /*request*/) -> Task<HttpResponse> {
+    co_return HttpResponse{503, nonce};
+  }));
+  const PeerPortAnswer answer =
+      co_await CallPeerPort(place.runtime(), *place.tls(), address, kPath);
+  if (answer.body == nonce) co_return Status();
+  co_return Error(Code::kUnavailable,
+                  "calls to {} do not come to this machine. If it is a clone, give it its own "
+                  "--host in place of the original's, or of --member",
+                  address);
+}
+
+Task<Result<std::string>> AskForToken(OwnPlace& place, int member) {
+  static const std::regex kToken(R"re("etcd-\d+\.(\w+)")re");
+  const PeerPortAnswer answer = co_await CallPeerPort(
+      place.runtime(), *place.tls(), PeerAddressOf(place.roster().members[member]), "/members");
+  if (answer.status != 200) co_return Status(Code::kUnavailable, "it does not list its members");
+  std::smatch found;
+  co_return std::regex_search(answer.body, found, kToken) ? found.str(1) : "";
+}
+
 Task<Status> AnswerCallsBack(OwnPlace& place, std::string address) {
   Poller& poller = place.runtime().poller();
   UPWELL_CO_LET(clients, Listen(poller, ListenAddress(address), place.tls()));

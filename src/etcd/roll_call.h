@@ -16,6 +16,16 @@ Task<std::vector<MemberStatus>> CallRoll(OwnPlace& place, MemberStatus own = {})
 // Whether it takes a connection. A former member's certificate may no longer name its host.
 Task<bool> Listens(HostRuntime& runtime, std::string address);
 
+// Whether nothing on this machine listens where a member with that address would.
+bool IsPortFree(OwnPlace& place, const std::string& address);
+
+// Fails unless calls for this machine's member come here. Its directory or its flags may be a
+// clone's, and two processes under one identity could each vote.
+Task<Status> CheckAddressIsOwn(OwnPlace& place);
+
+// The token with which a running member was founded, or else nothing. See `EtcdEnsemble::Command`.
+Task<Result<std::string>> AskForToken(OwnPlace& place, int member);
+
 // A machine that wants a place answers on both ports of its `address`, until this is cancelled.
 Task<Status> AnswerCallsBack(OwnPlace& place, std::string address);
 // Gives those that have answered.

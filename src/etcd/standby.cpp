@@ -135,7 +135,9 @@ Task<int> StandBy(OwnPlace& place) {
                  "credentials/etcd"});
     if (!view || IsAhead(place.dir())) continue;
     if (std::exchange(beat, view->spare_beat) != view->spare_beat) beat_at = Now();
-    if (beat == 0 || Now() > beat_at + kSpareBeatPeriod) co_await place.Put(kSpareKey, "");
+    const bool is_spare = !WouldShareMachine(place.options().own, *view, std::nullopt);
+    if (is_spare && (beat == 0 || Now() > beat_at + kSpareBeatPeriod))
+      co_await place.Put(kSpareKey, "");
     const std::vector<int> wanted = WantedPlaces(place.options().own, *view);
     warn_once(co_await TryToTake(place, former, *view, wanted));
     if (const auto index = place.index()) co_return *index;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "host/address.h"
 
@@ -67,10 +68,25 @@ std::vector<std::string> Absences::Note(const EtcdView& view, const std::vector<
   return dead;
 }
 
+bool WouldShareMachine(const Candidate& own, const EtcdView& view, std::optional<int> besides) {
+  const auto shares = [&](const std::string& name, auto of_member) {
+    std::set<std::string> theirs;
+    for (int place = 0; place < std::ssize(view.reports); ++place) {
+      if (place != besides && view.HasReport(place))
+        theirs.insert((view.reports[place].*of_member)());
+    }
+    return !name.empty() && theirs.size() > 1 && theirs.contains(name);
+  };
+  return shares(own.machine, &pb::MemberReport::machine) ||
+         shares(own.boot_id, &pb::MemberReport::boot_id);
+}
+
 std::vector<int> WantedPlaces(const Candidate& own, const EtcdView& view) {
   std::vector<int> dead;
   for (int place = 0; place < std::ssize(view.reports); ++place) {
-    if (AddressIn(own, place) && IsTakenForDead(view, place)) dead.push_back(place);
+    if (AddressIn(own, place) && IsTakenForDead(view, place) &&
+        !WouldShareMachine(own, view, place))
+      dead.push_back(place);
   }
   return dead;
 }

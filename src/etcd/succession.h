@@ -19,6 +19,8 @@ struct Candidate {
   std::string host;
   std::optional<int> founder = {};  // Its own place in that setting.
   std::string rack = {};
+  std::string machine = {};
+  std::string boot_id = {};
 };
 
 // Each place keeps its port. Of founders that share a host, each can only have its own place.
@@ -48,7 +50,12 @@ class Absences {
   std::map<std::string, Absence> absences_;  // By address.
 };
 
-// Those whose members a majority take for dead. No member that runs ever has to give way.
+// Whether it would fail together with a member in another place than `besides`, by their `machine`
+// or their kernel. What all of those members share does not count.
+bool WouldShareMachine(const Candidate& own, const EtcdView& view, std::optional<int> besides);
+
+// Those whose members a majority take for dead, and that would put no second member on a machine.
+// No member that runs ever has to give way.
 std::vector<int> WantedPlaces(const Candidate& own, const EtcdView& view);
 
 // Whether a machine in another rack should get the first try.

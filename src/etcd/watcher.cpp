@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "base/status.h"
+#include "etcd/comparison.h"
 #include "etcd/member_directory.h"
 #include "etcd/roll_call.h"
 #include "host/services/etcd_log_store.h"
@@ -17,6 +18,8 @@ namespace {
 
 constexpr Duration kWatchPeriod = 1s;
 constexpr Duration kTimeToHandOver = 5s;
+constexpr Duration kDamageCheckGap = 30s;  // While all members run.
+constexpr int kPausesPerDamageCheck = 20;  // Each as long as the check took.
 
 // A member that has applied a new write lacks nothing, whatever its directory was before.
 Task<> MarkOnceCurrent(const OwnPlace& place, int own) {
@@ -30,7 +33,6 @@ Task<> MarkOnceCurrent(const OwnPlace& place, int own) {
 
 Task<> Report(OwnPlace& place, int own, const EtcdView& view, std::vector<std::string> missing) {
   const pb::MemberReport& stored = view.reports[own];
-  if (view.roster.generation == 0 && missing.empty() && stored.missing().empty()) co_return;
   pb::MemberReport report;
   report.set_address(view.roster.members[own]);
   report.set_generation(view.roster.generation);
@@ -40,17 +42,47 @@ Task<> Report(OwnPlace& place, int own, const EtcdView& view, std::vector<std::s
       report.add_reached(address);
   }
   report.set_rack(place.options().own.rack);
+  report.set_machine(place.options().own.machine);
+  report.set_boot_id(place.options().own.boot_id);
   if (report.SerializeAsString() == stored.SerializeAsString()) co_return;
   if (std::ssize(missing) > stored.missing_size())
     spdlog::warn("taking {} for dead", fmt::join(missing, " and "));
   co_await place.Put(ReportKey(own), report.SerializeAsString());
 }
 
-Task<> WatchWhileSeated(OwnPlace& place) {
+// A stopping etcd closes its port first. Its leader may then wait without end for a dead member.
+Task<> KillIfStopHangs(OwnPlace& place, int own, pid_t member) {
+  const std::string address = place.roster().members[own];
+  while (!co_await Listens(place.runtime(), address)) co_await Sleep(kWatchPeriod);
+  while (!IsPortFree(place, address)) co_await Sleep(kWatchPeriod);
+  co_await Sleep(kTimeToHandOver);
+  spdlog::warn("etcd has closed its port but does not end, so it is killed");
+  kill(member, SIGKILL);
+}
+
+// A member that is away may get the leader's database when it returns.
+Task<> KeepLeadOffDamage(OwnPlace& place, int own, const std::vector<int>& running) {
+  for (MonotonicTime checked_at = Now();; co_await Sleep(kWatchPeriod)) {
+    const bool all_run = running.size() == place.roster().members.size();
+    if (running.size() < 2 || (all_run && Now() < checked_at + kDamageCheckGap)) continue;
+    checked_at = Now();
+    const auto check = [ensemble = place.Ensemble(), running, own,
+                        prefix = place.options().settings.etcd_prefix] {
+      return MoveLeadOffDamage(ensemble, running, prefix, own);
+    };
+    std::ignore = co_await place.runtime().Offload(check);
+    co_await Sleep(kPausesPerDamageCheck * (Now() - checked_at));
+  }
+}
+
+Task<> WatchWhileSeated(OwnPlace& place, pid_t member) {
   const std::optional<int> own = place.index();
   if (!own) co_return;
-  Scope marking;
-  marking.Spawn(MarkOnceCurrent(place, *own));
+  std::vector<int> running;
+  Scope duties;
+  duties.Spawn(MarkOnceCurrent(place, *own));
+  duties.Spawn(KillIfStopHangs(place, *own, member));
+  duties.Spawn(KeepLeadOffDamage(place, *own, running));
   Absences absences(place.options().replace_after);
   for (bool has_quorum = true;; co_await Sleep(kWatchPeriod)) {
     const std::optional<EtcdView> view = co_await place.Look(/*everywhere=*/!has_quorum);
@@ -63,7 +95,8 @@ Task<> WatchWhileSeated(OwnPlace& place) {
     if (!is_seated && IsStandInInTheWay(roll, *own)) co_return;
     co_await TellReach(place, *own, roll);
     if (!is_seated) continue;
-    has_quorum = MembersIn(roll, MemberStatus::State::kRunning).size() >= MajorityOf(roll.size());
+    running = MembersIn(roll, MemberStatus::State::kRunning);
+    has_quorum = running.size() >= MajorityOf(roll.size());
     if (!has_quorum) absences = Absences(place.options().replace_after);
     if (!view || view->roster != place.roster()) continue;
     if (has_quorum) {
@@ -77,7 +110,7 @@ Task<> WatchWhileSeated(OwnPlace& place) {
 Status WatchMember(const MemberOptions& options, pid_t member) {
   UPWELL_LET(runtime, HostRuntime::Create());
   UPWELL_LET(place, OwnPlace::Open(*runtime, options));
-  runtime->Run(WatchWhileSeated(*place));
+  runtime->Run(WatchWhileSeated(*place, member));
   spdlog::warn("another machine has taken this member's place, so it stops");
   kill(member, SIGTERM);
   runtime->Run([]() -> Task<> { co_await Sleep(kTimeToHandOver); }());
@@ -93,7 +126,8 @@ Result<Watcher> Watcher::Fork(const MemberOptions& options) {
   const pid_t child = start.valid() ? fork() : -1;
   if (child < 0) return SystemError(Code::kIoError, "start a process");
   if (child > 0) return Watcher(std::move(start));
-  std::signal(SIGPIPE, SIG_IGN);
+  // It must outlast a stop of the whole group of processes, in case that of etcd hangs.
+  for (const int ignored : {SIGPIPE, SIGTERM, SIGINT}) std::signal(ignored, SIG_IGN);
   if (eventfd_t count = 0; prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == member &&
                            eventfd_read(start.get(), &count) == 0) {
     const Status watched = WatchMember(options, member);

@@ -191,7 +191,8 @@ Status LocalEtcd::TryToRevive() {
     if (daemons_[member].started()) UPWELL_TRY(ensemble_.AwaitWrite({member}, watch));
   }
   UPWELL_TRY(ensemble_.AwaitWrite(everyone_, watch));
-  if (const std::optional<int> outvoted = FindOutvoted(ensemble_, everyone_)) {
+  if (const std::optional<int> outvoted =
+          FindOutvoted(ensemble_, everyone_, Settings().etcd_prefix)) {
     UPWELL_TRY(Kill({daemons_[*outvoted]}));
     return Error(Code::kUnavailable, "{} has other keys than the rest of etcd",
                  DataDir(*outvoted).string());

@@ -13,6 +13,17 @@
 #include "host/posix.h"
 
 namespace upwell {
+namespace {
+
+bool HasAddressIn(const std::string& host, int family) {
+  const addrinfo hints{.ai_family = family};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(host.c_str(), nullptr, &hints, &found) != 0) return false;
+  freeaddrinfo(found);
+  return true;
+}
+
+}  // namespace
 
 std::string HostName() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -32,6 +43,8 @@ std::string NetworkStackId() {
   return unknown || BootId().empty() ? "" : BootId() + name;
 }
 
+bool Resolves(const std::string& host) { return HasAddressIn(host, AF_UNSPEC); }
+
 // Only a local address can be bound.
 bool IsThisMachine(const std::string& host) {
   addrinfo* first = nullptr;
@@ -45,14 +58,7 @@ bool IsThisMachine(const std::string& host) {
 }
 
 bool IsIpv6Only(const std::string& host) {
-  const auto has = [&](int family) {
-    const addrinfo hints{.ai_family = family};
-    addrinfo* found = nullptr;
-    if (getaddrinfo(host.c_str(), nullptr, &hints, &found) != 0) return false;
-    freeaddrinfo(found);
-    return true;
-  };
-  return has(AF_INET6) && !has(AF_INET);
+  return HasAddressIn(host, AF_INET6) && !HasAddressIn(host, AF_INET);
 }
 
 std::map<std::string, std::int64_t> InterfaceBytes() {

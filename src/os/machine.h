@@ -17,6 +17,8 @@ std::string BootId();
 // Differs between any two places where the same port can be taken at one time. Empty if unknown.
 std::string NetworkStackId();
 
+bool Resolves(const std::string& host);
+
 // Whether `host` resolves to one of this machine's addresses.
 bool IsThisMachine(const std::string& host);
 

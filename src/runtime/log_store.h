@@ -59,6 +59,8 @@ struct LogMember {
   std::string name;
   std::unique_ptr<LogStore> store;
   std::string outlook = {};  // What an operator should know if it does not answer.
+  std::string machine = {};  // These two are as for a node, or else unknown.
+  std::string boot_id = {};
 };
 
 }  // namespace upwell

@@ -66,6 +66,27 @@ class Deployment:
             assert time.monotonic() < deadline
             time.sleep(0.05)
 
+    def etcd_status(self, machine):
+        keys = self.credentials("etcd")
+        command = [
+            "etcdctl",
+            f"--endpoints=https://{self.host(machine)}:{self.port + 2 * machine - 1}",
+        ]
+        command += [f"--cacert={keys}/ca.pem", f"--cert={keys}/cert.pem", f"--key={keys}/key.pem"]
+        command += ["endpoint", "status", "-w=json"]
+        said = wait_until(
+            lambda: json.loads(subprocess.run(command, capture_output=True).stdout or "null")
+        )
+        return said[0]["Status"]
+
+    def leader(self):
+        def leads(machine):
+            status = self.etcd_status(machine)
+            return status.get("leader") == status["header"]["member_id"]
+
+        running = [machine for machine in self.members if ("etcd", machine) in self.running]
+        return wait_until(lambda: next(filter(leads, running), None))
+
     def found(self, before_nodes=lambda: None):
         for machine in self.members:
             upwell(*self.command("etcd", machine), "--found")

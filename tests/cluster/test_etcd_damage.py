@@ -221,6 +221,50 @@ def test_a_damaged_leader_does_not_send_its_database_to_a_new_member(
     assert_marked(cluster.connect())
 
 
+def test_up_mends_two_members_with_different_damage_from_the_third(cluster):
+    mark(cluster.connect())
+    cluster.connect().create_group("marker-pascal")
+    write(cluster, "a")
+    before = etcd_identities(cluster)
+    for name in ETCD:
+        settle(cluster, name)
+    cluster.kill(*cluster.processes())
+    flip(cluster.dir / "etcd-1", IN_A_BATCH)
+    flip(cluster.dir / "etcd-2", b"marker-pascal")
+    cluster.up()
+    assert replaced_since(before, cluster) == ["etcd-1", "etcd-2"]
+    assert_marked(cluster.connect())
+    assert "marker-pascal" in cluster.connect()
+
+
+def test_up_keeps_the_one_sound_member_against_two_with_the_same_damage(cluster):
+    mark(cluster.connect())
+    write(cluster, "a")
+    before = etcd_identities(cluster)
+    for name in ETCD:
+        settle(cluster, name)
+    cluster.kill(*cluster.processes())
+    for name in ETCD[1:]:
+        flip(cluster.dir / name, IN_A_BATCH)
+    cluster.up()
+    assert replaced_since(before, cluster) == ["etcd-2", "etcd-3"]
+    assert_marked(cluster.connect())
+
+
+def test_a_damaged_leader_hands_over_while_a_member_is_away(site):  # noqa: F811
+    mark(site.connect("writer"))
+    leader = site.leader()
+    site.stop("etcd", leader % 3 + 1)
+    process, folder = site.running["etcd", leader], site.root / f"etcd-{leader}"
+    settle_machine(site, leader)
+    while IN_A_BATCH in database(folder).read_bytes():
+        process.send_signal(signal.SIGSTOP)
+        flip(folder, IN_A_BATCH)
+        process.send_signal(signal.SIGCONT)
+        settle_machine(site, leader)
+    wait_until(lambda: site.leader() != leader)
+
+
 def test_nodes_start_beside_a_damaged_member_on_any_machine(site):  # noqa: F811
     mark(site.connect("writer"))
     for damaged in MACHINES:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/scope.h"
 #include "runtime/log_store.h"
@@ -46,6 +47,15 @@ Result<etcd::TxnResponse> ParseAnswer(const etcd::Txn& txn, const std::string& a
   return response;
 }
 
+std::set<std::size_t> DamagedIn(const EtcdClient::Question& question,
+                                const EtcdClient::Answers& answers) {
+  std::set<std::size_t> damaged;
+  for (const auto& [member, answer] : answers) {
+    if (question.judge(answer) == EtcdClient::Soundness::kDamaged) damaged.insert(member);
+  }
+  return damaged;
+}
+
 }  // namespace
 
 EtcdClient::EtcdClient(std::vector<GrpcClient> members) : members_(members.size()) {
@@ -78,17 +88,34 @@ Task<Result<etcd::TxnResponse>> EtcdClient::RunOn(std::size_t member, const etcd
   co_return ParseAnswer(txn, **answer);
 }
 
+Task<EtcdClient::Answers> EtcdClient::RunOnAll(const etcd::Txn& txn) {
+  std::vector<Task<Result<etcd::TxnResponse>>> asking;
+  for (std::size_t member = 0; member < size(); ++member) asking.push_back(RunOn(member, txn));
+  auto responses = co_await WhenAll(std::move(asking));
+  Answers answers;
+  for (std::size_t member = 0; member < size(); ++member) {
+    if (responses[member].ok()) answers[member] = *std::move(responses[member]);
+  }
+  co_return answers;
+}
+
 std::vector<std::size_t> EtcdClient::Winners(const Question& question,
                                              const Answers& answers) const {
+  const std::set<std::size_t> damaged = DamagedIn(question, answers);
   std::vector<std::size_t> most;
   for (const auto& [member, answer] : answers) {
+    if (damaged.contains(member)) continue;
     std::vector<std::size_t> alike;
     for (const auto& [other, theirs] : answers) {
-      if (other == member || question.alike(answer, theirs)) alike.push_back(other);
+      if (other == member || (!damaged.contains(other) && question.alike(answer, theirs)))
+        alike.push_back(other);
     }
     if (alike.size() > most.size()) most = std::move(alike);
   }
-  const bool wins = most.size() >= half() && 2 * most.size() > answers.size();
+  if (2 * most.size() <= answers.size() - damaged.size()) return {};
+  const bool is_proven = question.judge(answers.at(most.front())) == Soundness::kProven;
+  const bool wins =
+      most.size() >= half() || most.size() + damaged.size() >= (is_proven ? half() : size());
   return wins ? most : std::vector<std::size_t>();
 }
 
@@ -99,6 +126,7 @@ Task<Result<std::vector<etcd::TxnResponse>>> EtcdClient::Agree(const Question& q
     if (auto response = ParseAnswer(question.txn, answer); response.ok())
       answers[member] = *std::move(response);
     winners = Winners(question, answers);
+    if (winners.empty() && DamagedIn(question, answers).size() == size()) return 0;
     return winners.empty() ? half() - std::min(answers.size(), half() - 1) : 0;
   };
   const Status status =
@@ -108,6 +136,12 @@ Task<Result<std::vector<etcd::TxnResponse>>> EtcdClient::Agree(const Question& q
         Code::kUnavailable,
         "etcd: its members give different answers, and have no majority; start any that is down");
   UPWELL_CO_TRY(status);
+  if (winners.empty()) {
+    co_return Error(
+        Code::kDataLoss,
+        "the log is damaged in every member of etcd; recover the cluster from its archive");
+  }
+  if (std::ranges::count(winners, preferred_) == 0) preferred_ = winners.front();
   std::vector<etcd::TxnResponse> agreed;
   for (auto& [member, answer] : answers) {
     if (std::ranges::count(winners, member) > 0) {
@@ -119,34 +153,31 @@ Task<Result<std::vector<etcd::TxnResponse>>> EtcdClient::Agree(const Question& q
   co_return agreed;
 }
 
-Task<std::vector<std::size_t>> EtcdClient::Losers(const Question& question) {
-  std::vector<Task<Result<etcd::TxnResponse>>> asking;
-  for (std::size_t member = 0; member < size(); ++member)
-    asking.push_back(RunOn(member, question.txn));
-  auto responses = co_await WhenAll(std::move(asking));
-  Answers answers;
-  for (std::size_t member = 0; member < size(); ++member) {
-    if (responses[member].ok()) answers[member] = *std::move(responses[member]);
-  }
+std::vector<std::size_t> EtcdClient::Losers(const Question& question,
+                                            const Answers& answers) const {
   const std::vector<std::size_t> winners = Winners(question, answers);
   std::vector<std::size_t> losers;
   for (const auto& [member, answer] : answers) {
     if (!winners.empty() && std::ranges::count(winners, member) == 0) losers.push_back(member);
   }
-  co_return losers;
+  return losers;
 }
 
 // A write may come between the members' answers, so a member must lose twice.
 Task<std::vector<std::string>> EtcdClient::FindOutvoted(const Question& question) {
-  for (const std::size_t member : co_await Losers(question)) lost_votes_[member] = question;
-  std::vector<std::string> addresses;
+  Answers answers = co_await RunOnAll(question.txn);
+  std::set<std::size_t> found = DamagedIn(question, answers);
+  for (const std::size_t member : Losers(question, answers)) lost_votes_[member] = question;
   for (const auto suspects = lost_votes_; const auto& [member, lost] : suspects) {
-    if (std::ranges::count(co_await Losers(lost), member) > 0) {
-      addresses.push_back(members_[member]->address());
-    } else {
-      lost_votes_.erase(member);
-    }
+    if (found.contains(member)) continue;
+    answers = co_await RunOnAll(lost.txn);
+    found.merge(DamagedIn(lost, answers));
+    std::erase_if(answers, [&](const auto& answer) { return found.contains(answer.first); });
+    if (std::ranges::count(Losers(lost, answers), member) > 0) found.insert(member);
+    if (!found.contains(member)) lost_votes_.erase(member);
   }
+  std::vector<std::string> addresses;
+  for (const std::size_t member : found) addresses.push_back(members_[member]->address());
   co_return addresses;
 }
 

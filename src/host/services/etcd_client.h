@@ -17,11 +17,18 @@ namespace upwell {
 // effect more than once, also after the call has ended. Failures are kUnavailable.
 class EtcdClient {
  public:
+  // What an answer shows about itself, as by checksums.
+  enum class Soundness : std::uint8_t { kDamaged, kUnproven, kProven };
+
   // For a request that may be repeated, and whether two sound members could give those answers.
   struct Question {
     etcd::Txn txn;
     std::function<bool(const etcd::TxnResponse&, const etcd::TxnResponse&)> alike;
+    std::function<Soundness(const etcd::TxnResponse&)> judge = [](const etcd::TxnResponse&) {
+      return Soundness::kUnproven;
+    };
   };
+  using Answers = std::map<std::size_t, etcd::TxnResponse>;  // By member.
 
   explicit EtcdClient(std::vector<GrpcClient> members);
 
@@ -32,8 +39,10 @@ class EtcdClient {
 
   Task<Result<etcd::TxnResponse>> Run(const etcd::Txn& txn);
   Task<Result<etcd::TxnResponse>> RunOn(std::size_t member, const etcd::Txn& txn);
+  Task<Answers> RunOnAll(const etcd::Txn& txn);
   // etcd keeps no checksum of its values, and each member answers from its own database. This gives
-  // the answers of at least half of the members, once they are alike.
+  // the answers of at least half of the members, once they are alike. A damaged answer has no vote,
+  // however many give it. Fails with kDataLoss if every member's is damaged.
   Task<Result<std::vector<etcd::TxnResponse>>> Agree(const Question& question);
   // The addresses of those that are outvoted now, on `question` or on the last one that they lost.
   Task<std::vector<std::string>> FindOutvoted(const Question& question);
@@ -47,15 +56,14 @@ class EtcdClient {
   std::uint64_t repeats() const { return repeats_; }
 
  private:
-  using Answers = std::map<std::size_t, etcd::TxnResponse>;  // By member.
   // Takes a member's answer, and gives how many more are needed.
   using Collect = std::function<std::size_t(std::size_t member, const std::string& answer)>;
 
   // Of two members either must do, or the loss of one would stop everything.
   std::size_t half() const { return (members_.size() + 1) / 2; }
-  // Empty if fewer than `half` are alike.
+  // Empty if too few are alike.
   std::vector<std::size_t> Winners(const Question& question, const Answers& answers) const;
-  Task<std::vector<std::size_t>> Losers(const Question& question);
+  std::vector<std::size_t> Losers(const Question& question, const Answers& answers) const;
   Task<Status> Call(std::string method, Bytes request, std::size_t needed, Collect collect);
   Task<std::optional<etcd::MemberStatus>> StatusOf(std::size_t member);
 

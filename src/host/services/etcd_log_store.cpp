@@ -6,25 +6,30 @@
 //   part/SNAPSHOT/OFFSET    the state of the snapshot with that value
 //
 // One member's database may be damaged, so batches and snapshots are read from a majority. Appends
-// and barriers take one member's word as long as its `Head` fits what a majority has said.
+// and barriers take one member's word as long as its `Head` fits what a majority has said. A leader
+// passes its damage on, so no majority counts against a checksum, or for a head with no batch.
 #include "host/services/etcd_log_store.h"
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "base/status.h"
 #include "base/units.h"
 #include "host/address.h"
 #include "host/services/etcd_client.h"
+#include "log/records.pb.h"
 
 namespace upwell {
 namespace {
+
+using Soundness = EtcdClient::Soundness;
 
 constexpr const char* kLayoutVersion = "v1/";
 constexpr std::size_t kDigits = 20;
 constexpr std::size_t kLargeBatchBytes = 8 * kKiB;
 constexpr std::uint64_t kBatchesPerRead = 256;
-constexpr std::int64_t kLargeBatchesPerRead = 2;
+constexpr std::int64_t kLargeBatchesPerRead = 3;  // The last may only vouch for the one before.
 constexpr std::size_t kPartBytes = 512 * kKiB;
 
 // Text that sorts as the number does.
@@ -104,8 +109,10 @@ class EtcdLogStore final : public MovableLogStore {
       : client_(std::move(members)),
         connect_(std::move(connect)),
         on_this_machine_(options.on_this_machine),
+        precedes_(options.precedes),
         root_(options.prefix + kLayoutVersion),
-        head_(HeadKey(options.prefix)) {}
+        head_(HeadKey(options.prefix)),
+        snapshot_(SnapshotKey(options.prefix)) {}
 
   void MoveMember(std::size_t index, const std::string& endpoint, bool on_this_machine) override {
     client_.Replace(index, connect_(endpoint));
@@ -127,6 +134,7 @@ class EtcdLogStore final : public MovableLogStore {
     SetRange(txn.add_otherwise()->mutable_read(), key);
     SetRange(txn.add_otherwise()->mutable_read(), head_);
 
+    last_sent_ = {number, Checksum(batch)};
     const Head before = known_;
     const std::uint64_t repeats = client_.repeats();
     UPWELL_CO_LET(response, co_await Run(txn));
@@ -166,20 +174,33 @@ class EtcdLogStore final : public MovableLogStore {
     const auto is_trimmed = [first](const etcd::TxnResponse& response) {
       return first <= NumberIn(ValueIn(response, 2));
     };
-    // One that answered later may have more.
+    // They vote on the first batch alone, so that damage to later ones holds up nothing. One that
+    // answered later may have more.
     question.alike = [=, this, known = known_](const etcd::TxnResponse& one,
                                                const etcd::TxnResponse& other) {
       if (is_trimmed(one) || is_trimmed(other)) return is_trimmed(one) == is_trimmed(other);
-      const std::uint64_t last = std::min(HeadIn(one).number, HeadIn(other).number);
+      const std::uint64_t last = std::min({HeadIn(one).number, HeadIn(other).number, first});
       return HeadsAlike(HeadIn(one), HeadIn(other), known) &&
              BatchesIn(one, first, last) == BatchesIn(other, first, last);
+    };
+    question.judge = [=, this, known = known_](const etcd::TxnResponse& one) {
+      const std::uint64_t head = HeadIn(one).number;
+      if (is_trimmed(one)) return Soundness::kUnproven;
+      if (head < first) {
+        const bool has_fallen = head < known.number && HeadIn(one).distance != known.distance;
+        return has_fallen || !BatchesIn(one, first, first).empty() ? Soundness::kDamaged
+                                                                   : Soundness::kUnproven;
+      }
+      const auto batches = BatchesIn(one, first, std::min(head, first + 1));
+      if (batches.empty()) return Soundness::kDamaged;
+      if (last_sent_ == std::pair(first, Checksum(batches[0]))) return Soundness::kProven;
+      if (batches.size() == 1 || !precedes_) return Soundness::kUnproven;
+      return precedes_(batches[0], batches[1]) ? Soundness::kProven : Soundness::kDamaged;
     };
     UPWELL_CO_LET(answers, co_await client_.Agree(question));
     if (is_trimmed(answers.front()))
       co_return Error(Code::kTrimmed, "batch {} has been trimmed from the log", first);
-    const auto& earliest = *std::ranges::min_element(
-        answers, {}, [](const auto& answer) { return HeadIn(answer).number; });
-    const auto batches = BatchesIn(earliest, first, HeadIn(earliest).number);
+    const auto batches = UndisputedIn(answers, first);
     co_return std::vector<std::string>(batches.begin(), batches.end());
   }
 
@@ -233,6 +254,9 @@ class EtcdLogStore final : public MovableLogStore {
   Task<Result<bool>> MoveLeaderAway() override { return client_.MoveLeaderFrom(on_this_machine_); }
 
   Task<std::vector<std::string>> FindDamagedMembers() override {
+    const etcd::Txn txn = BarrierTxn();
+    const EtcdClient::Answers answers = co_await client_.RunOnAll(txn);
+    for (const auto& [member, answer] : answers) Suspect(HeadIn(answer));
     const EtcdClient::Question question = HeadQuestion();
     co_return co_await client_.FindOutvoted(question);
   }
@@ -256,11 +280,48 @@ class EtcdLogStore final : public MovableLogStore {
     return txn;
   }
 
-  EtcdClient::Question HeadQuestion() const {
-    return {BarrierTxn(),
-            [known = known_](const etcd::TxnResponse& one, const etcd::TxnResponse& other) {
-              return HeadsAlike(HeadIn(one), HeadIn(other), known);
-            }};
+  void Suspect(const Head& head) {
+    if (!head.distance || head.distance != known_.distance) suspects_[head.distance] = head.number;
+  }
+
+  // A damaged head takes no more appends. So a member whose head is still as it was when it came
+  // under suspicion must show that its batches end there.
+  EtcdClient::Question HeadQuestion() {
+    EtcdClient::Question question;
+    std::set<std::uint64_t> suspects;
+    for (const auto& [distance, number] : suspects_) suspects.insert(number);
+    for (const std::uint64_t suspect : suspects) {
+      for (const char* family : kFamilies) {
+        etcd::Range* range = question.txn.add_then()->mutable_read();
+        SetRange(range, Key(family, suspect), Key(family, suspect + 2));
+        range->set_keys_only(true);
+      }
+    }
+    const int ranges = question.txn.then_size();
+    SetRange(question.txn.add_then()->mutable_read(), snapshot_);
+    question.txn.MergeFrom(BarrierTxn());
+    question.alike = [known = known_](const etcd::TxnResponse& one,
+                                      const etcd::TxnResponse& other) {
+      return HeadsAlike(HeadIn(one), HeadIn(other), known);
+    };
+    question.judge = [=, this, known = known_](const etcd::TxnResponse& one) {
+      const std::uint64_t head = HeadIn(one).number;
+      if (known.distance && HeadIn(one).distance == known.distance && head >= known.number)
+        return Soundness::kProven;
+      Suspect(HeadIn(one));
+      if (!suspects.contains(head)) return Soundness::kUnproven;
+      const std::uint64_t trimmed = NumberIn(ValueIn(one, ranges));
+      const auto has = [&](std::uint64_t number) {
+        return std::ranges::any_of(one.outcomes(), [&](const auto& outcome) {
+          return std::ranges::any_of(outcome.read().entries(), [&](const etcd::KeyValue& entry) {
+            return entry.key().ends_with(Digits(number));
+          });
+        });
+      };
+      const bool fits = (head == trimmed || has(head)) && !has(head + 1);
+      return fits ? Soundness::kUnproven : Soundness::kDamaged;
+    };
+    return question;
   }
 
   // Whether one member's word will do, for a request that began when `before` was known.
@@ -273,11 +334,19 @@ class EtcdLogStore final : public MovableLogStore {
   }
 
   Task<Result<std::uint64_t>> AgreeOnHead() {
-    const EtcdClient::Question question = HeadQuestion();
-    UPWELL_CO_LET(answers, co_await client_.Agree(question));
+    Head head = known_;
+    // A distance that is new is asked for again, with its head as a suspect.
+    for (bool again = false;; again = true) {
+      const EtcdClient::Question question = HeadQuestion();
+      UPWELL_CO_LET(answers, co_await client_.Agree(question));
+      const Head before = head;
+      head = HeadIn(*std::ranges::max_element(
+          answers, {}, [](const auto& answer) { return HeadIn(answer).number; }));
+      if (head.distance == before.distance && (head.distance || again)) break;
+    }
     const bool had_no_head = in_doubt_ || !known_.distance;
-    known_ = HeadIn(*std::ranges::max_element(
-        answers, {}, [](const auto& answer) { return HeadIn(answer).number; }));
+    known_ = head;
+    suspects_.erase(head.distance);
     if (had_no_head) unproven_through_ = known_.number;
     in_doubt_ = false;
     co_return known_.number;
@@ -305,6 +374,25 @@ class EtcdLogStore final : public MovableLogStore {
     };
     while (first + batches.size() <= last && (take_next_from(0) || take_next_from(1))) {
     }
+    return batches;
+  }
+
+  // The first batch, and those after it that all have alike and that no checksum could yet refute.
+  std::vector<std::string_view> UndisputedIn(const std::vector<etcd::TxnResponse>& answers,
+                                             std::uint64_t first) const {
+    std::uint64_t last = HeadIn(answers.front()).number;
+    for (const etcd::TxnResponse& answer : answers) last = std::min(last, HeadIn(answer).number);
+    std::vector<std::string_view> batches = BatchesIn(answers.front(), first, last);
+    for (const etcd::TxnResponse& answer : answers) {
+      const std::vector<std::string_view> theirs = BatchesIn(answer, first, last);
+      batches.erase(std::ranges::mismatch(batches, theirs).in1, batches.end());
+    }
+    if (!precedes_ || batches.size() < 2) return batches;
+    std::size_t proven = 1;
+    while (proven + 1 < batches.size() && precedes_(batches[proven], batches[proven + 1])) ++proven;
+    // The log's last batch has only votes to speak for it.
+    batches.resize(first + proven == last && 2 * answers.size() >= client_.size() ? proven + 1
+                                                                                  : proven);
     return batches;
   }
 
@@ -356,10 +444,13 @@ class EtcdLogStore final : public MovableLogStore {
   EtcdClient client_;
   const Connect connect_;
   std::vector<std::size_t> on_this_machine_;
+  const decltype(EtcdOptions::precedes) precedes_;
   const std::string root_;
   const std::string head_;
-  const std::string snapshot_ = root_ + "snapshot";
+  const std::string snapshot_;
   Head known_;  // As a majority gave it, with any later number that fitted.
+  std::map<std::optional<std::uint64_t>, std::uint64_t> suspects_;  // Other heads, by distance.
+  std::pair<std::uint64_t, std::uint64_t> last_sent_;  // A batch's number and checksum.
   bool in_doubt_ = false;
   // A member that started on a damaged database may have missed the next append, and so take no
   // more. Its head still fits, so a member's word counts only for a later one.
@@ -369,6 +460,15 @@ class EtcdLogStore final : public MovableLogStore {
 }  // namespace
 
 std::string HeadKey(const std::string& prefix) { return prefix + kLayoutVersion + "head"; }
+
+std::string SnapshotKey(const std::string& prefix) { return prefix + kLayoutVersion + "snapshot"; }
+
+bool BatchPrecedes(std::string_view batch, std::string_view next) {
+  pb::UnparsedBatch parsed;
+  // The checksum comes first, so damage further on does not hide it.
+  std::ignore = parsed.ParseFromArray(next.data(), static_cast<int>(next.size()));
+  return parsed.previous_checksum() == Checksum(batch);
+}
 
 Result<std::unique_ptr<MovableLogStore>> OpenEtcdLogStore(HostRuntime& runtime,
                                                           EtcdOptions options) {

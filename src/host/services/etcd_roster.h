@@ -43,6 +43,7 @@ struct EtcdView {
   std::string head = {};                       // Changes whenever the nodes append to their log.
   std::int64_t revision = 0;
   std::vector<std::string> applicants = {};
+  std::uint64_t etcd_id = 0;  // Each founding has its own.
 
   // Whether the member in that place has noted this roster.
   bool HasReport(std::size_t place) const;

@@ -19,9 +19,32 @@ std::optional<EtcdView> ChooseView(const EtcdRoster& known, const std::vector<Et
       return std::pair(view.roster.generation, view.revision);
     });
   };
-  if (confirmed.size() > known.members.size() / 2) return newest(confirmed);
-  if (answers.empty()) return {};
-  EtcdView view = newest(answers);
+  const auto of_majority = [&](const std::vector<EtcdView>& views) {
+    std::vector<EtcdView> kept;
+    std::ranges::copy_if(views, std::back_inserter(kept), [&](const EtcdView& view) {
+      return std::ranges::count(views, view.etcd_id, &EtcdView::etcd_id) >
+             std::ssize(known.members) / 2;
+    });
+    return kept;
+  };
+  const auto with_roster = [](std::vector<EtcdView> views, std::uint64_t generation) {
+    std::erase_if(views,
+                  [&](const EtcdView& view) { return view.roster.generation != generation; });
+    return views;
+  };
+  if (const auto anew = of_majority(with_roster(confirmed, 0)); !anew.empty()) return newest(anew);
+  std::vector<EtcdView> sure = of_majority(confirmed);
+  std::vector<EtcdView> heard = answers;
+  if (const auto own = with_roster(answers, known.generation); !own.empty()) {
+    const auto is_foreign = [&](const EtcdView& view) {
+      return std::ranges::count(own, view.etcd_id, &EtcdView::etcd_id) == 0;
+    };
+    std::erase_if(heard, is_foreign);
+    if (!of_majority(own).empty()) std::erase_if(sure, is_foreign);
+  }
+  if (!sure.empty()) return newest(sure);
+  if (heard.empty()) return {};
+  EtcdView view = newest(heard);
   if (view.roster.generation < known.generation) return {};
   return view;
 }
@@ -100,7 +123,8 @@ Task<std::vector<EtcdView>> RosterFinder::AskAll(std::vector<std::string> addres
     EtcdView view{.roster = *roster,
                   .spare_beat = found[kSpareKey].version(),
                   .head = found[head_key_].value(),
-                  .revision = response->header().revision()};
+                  .revision = response->header().revision(),
+                  .etcd_id = response->header().cluster_id()};
     for (std::size_t place = 0; place < founders_.size(); ++place) {
       pb::MemberReport& report = view.reports.emplace_back();
       if (!report.ParseFromString(found[ReportKey(place)].value())) report.Clear();

@@ -12,7 +12,8 @@ namespace upwell {
 
 // Which answer to believe. A member that lags, or was replaced, may have an older roster than the
 // `known` one. So that is given up only if a majority are `confirmed`, by a write through each.
-// They are then a new etcd, as after a recovery.
+// They are then a new etcd, as after a recovery. The old one may still run, so the answers of two
+// etcds never add up, and one that has the founders' roster is the newer.
 std::optional<EtcdView> ChooseView(const EtcdRoster& known, const std::vector<EtcdView>& answers,
                                    const std::vector<EtcdView>& confirmed);
 

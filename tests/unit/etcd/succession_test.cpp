@@ -147,6 +147,36 @@ TEST_F(Succession, AnOlderRosterIsBelievedOnlyFromAMajorityThatTakesWrites) {
   EXPECT_FALSE(ChooseView(changed_, {}, {}));
 }
 
+TEST_F(Succession, AnEtcdFromBeforeARecoveryIsNotBelievedBesideTheNewOne) {
+  const EtcdView anew{.roster = {0, three_}, .etcd_id = 2};
+  const EtcdView old{.roster = changed_, .etcd_id = 1};
+  const std::vector all = {anew, anew, old, old};
+  for (const EtcdRoster& known : {anew.roster, changed_})
+    EXPECT_EQ(ChooseView(known, all, all)->etcd_id, 2);
+  EXPECT_EQ(ChooseView(anew.roster, all, {old, old})->etcd_id, 2);
+  EXPECT_EQ(ChooseView(anew.roster, {anew, old}, {anew, old})->etcd_id, 2);
+}
+
+TEST_F(Succession, NoSecondMemberGoesOnAMachineUnlessAllAreThere) {
+  EtcdView view{{0, three_}};
+  for (const std::string& address : three_) {
+    pb::MemberReport& report = view.reports.emplace_back();
+    report.set_address(address);
+    report.set_machine("machine of " + address);
+    report.set_boot_id("kernel of " + address);
+    report.add_missing(three_[2]);
+  }
+  const auto wants = [&](const std::string& machine, const std::string& boot_id) {
+    const Candidate own{.founders = three_, .host = "new", .machine = machine, .boot_id = boot_id};
+    return !WantedPlaces(own, view).empty();
+  };
+  EXPECT_FALSE(wants(view.reports[0].machine(), "own"));
+  EXPECT_FALSE(wants("", view.reports[1].boot_id()));
+  EXPECT_TRUE(wants(view.reports[2].machine(), view.reports[2].boot_id()));
+  for (pb::MemberReport& report : view.reports) report.set_boot_id("one");
+  EXPECT_TRUE(wants("", "one"));
+}
+
 TEST_F(Succession, ADamagedRosterIsNoneAndADamagedWordDoesNoHarm) {
   const std::string text = FormatRoster(changed_);
   EXPECT_EQ(ParseRoster(text, 3), changed_);

@@ -44,8 +44,9 @@ class DamagedEtcd : public testing::Test {
 
   bool HasTheWholeLog(int member) {
     const auto own = Only(member);
-    const auto batches = Must(Persist(*loop, [&] { return own->Read(3); }));
-    return batches == kKeptBatches && Persist(*loop, [&] { return own->ReadSnapshot(); }).ok();
+    const auto batches = Persist(*loop, [&] { return own->Read(3); });
+    return batches.ok() && *batches == kKeptBatches &&
+           Persist(*loop, [&] { return own->ReadSnapshot(); }).ok();
   }
 
   // Flips the last bit of `text`, wherever the member has stored it. It may still have that in a
@@ -71,7 +72,15 @@ class DamagedEtcd : public testing::Test {
     EXPECT_EQ(Must(Persist(*loop, [&] { return store.Barrier(); })), 5);
     EXPECT_THAT(Must(Persist(*loop, [&] { return store.ReadSnapshot(); })),
                 FieldsAre(2, kSnapshot));
-    EXPECT_THAT(Must(Persist(*loop, [&] { return store.Read(3); })), kKeptBatches);
+    EXPECT_THAT(ReadFrom(store, 3), kKeptBatches);
+  }
+
+  std::vector<std::string> ReadFrom(LogStore& store, std::uint64_t first) {
+    for (std::vector<std::string> batches;;) {
+      const auto more = Must(Persist(*loop, [&] { return store.Read(first + batches.size()); }));
+      if (more.empty()) return batches;
+      batches.insert(batches.end(), more.begin(), more.end());
+    }
   }
 
   const TestLoop loop;
@@ -93,8 +102,7 @@ TEST_P(DamagedEtcdValue, IsOutvoted) {
   EXPECT_FALSE(Must(Persist(*loop, [&] { return log->Append(5, "late"); })));
   Must(Persist(*loop, [&] { return log->Append(6, "next"); }));
   EXPECT_EQ(Must(Persist(*loop, [&] { return log->Barrier(); })), 6);
-  EXPECT_THAT(Must(Persist(*loop, [&] { return log->Read(5); })),
-              ElementsAre("last batch", "next"));
+  EXPECT_THAT(ReadFrom(*log, 5), ElementsAre("last batch", "next"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Places, DamagedEtcdValue,
@@ -161,11 +169,39 @@ TEST_F(DamagedEtcd, TheChecksumFindsTheOneSoundSnapshot) {
   EXPECT_EQ(Persist(*loop, [&] { return log->ReadSnapshot(); }).code(), Code::kDataLoss);
 }
 
+TEST_F(DamagedEtcd, TwoHeadsThatDoNotFitTheirBatchesDoNotOutvoteTheSoundOne) {
+  for (const int member : {0, 1}) Flip(member, kHeadOfFive);
+  ExpectTheWholeLog(*log);
+  ExpectTheWholeLog(*Open());
+  const std::vector<std::string>& names = cluster.options().endpoints;
+  EXPECT_THAT(loop->Run(log->FindDamagedMembers()), ElementsAre(names[0], names[1]));
+  Must(Persist(*loop, [&] { return log->Append(6, "next"); }));
+  EXPECT_THAT(ReadFrom(*Open(), 5), ElementsAre("last batch", "next"));
+}
+
+class TwiceDamagedEtcd : public DamagedEtcd, public testing::WithParamInterface<std::string> {};
+
+TEST_P(TwiceDamagedEtcd, ChecksumsDecideBatchByBatch) {
+  Flip(0, "third batch");
+  Flip(1, GetParam());
+  EtcdOptions options = cluster.options();
+  options.precedes = [](std::string_view batch, std::string_view /*next*/) {
+    return std::ranges::count(kKeptBatches, batch) > 0;
+  };
+  const auto checked = Must(OpenEtcdLogStore(*loop, options));
+  ExpectTheWholeLog(*checked);
+  EXPECT_THAT(loop->Run(checked->FindDamagedMembers()),
+              testing::Not(testing::Contains(options.endpoints[2])));
+}
+
+INSTANTIATE_TEST_SUITE_P(Places, TwiceDamagedEtcd,
+                         testing::Values("third batch", "fourth", "last batch"));
+
 TEST_F(DamagedEtcd, OneAgainstOneIsNoAnswer) {
   Flip(0, "last batch");
   cluster.Kill(2);
   Must(Persist(*loop, [&] { return log->Barrier(); }));
-  EXPECT_EQ(loop->Run(log->Read(3)).code(), Code::kUnavailable);
+  EXPECT_EQ(loop->Run(log->Read(5)).code(), Code::kUnavailable);
   cluster.Start(2);
   ExpectTheWholeLog(*log);
 }
