@@ -11,13 +11,13 @@ from upwell._catalog import Contents, join
 from upwell._dates import as_dates, as_steps
 from upwell._files import netcdf_target, placing, remote, zarr_target
 from upwell._files.finding import has_metadata
-from upwell._files.gathering import gathered
+from upwell._files.gathering import gathered, note_hidden_coordinates
 from upwell._files.outgoing import Outgoing
 from upwell._files.progress import progress_bar
 from upwell._files.sparing import Guard, files_below
 from upwell._group import Group
 from upwell._interrupts import threads
-from upwell._runs import withdrawn_steps
+from upwell._runs import shown_runs
 from upwell._session import Session
 from upwell._views.posing import posing
 
@@ -144,14 +144,15 @@ def export_files(
     else:
         write = _to_path(path, source, replace)
     with gathered(source) as (session, root):
+        note_hidden_coordinates(source._session, root)
         if view is not None:
             session = posing(session, root.ref, view)
             root = Contents.fetch(session, root.name)
         found = {dim: _cuts(session, root, dim, span) for dim, span in cuts.items()}
-        withdrawn = withdrawn_steps(root)
+        runs = shown_runs(root, published=False)
         arrays = {
             "" if root.lone else join(at, name): Outgoing.of(
-                handles[name], info, own, withdrawn[at], compress
+                handles[name], info, own, runs[at], compress
             )
             for at, group in root.walk()
             for handles in [group.open(session)]
