@@ -63,7 +63,9 @@ def _renamed(collection: Any) -> Any:
         return collection
     if not _reads_cells(graph.layers):
         return collection
-    names = {old: f"{PERSISTED_PREFIX}{uuid.uuid4().hex}" for old in get_collection_names(collection)}
+    names = {
+        old: f"{PERSISTED_PREFIX}{uuid.uuid4().hex}" for old in get_collection_names(collection)
+    }
     layers = {new: dict[Any, Any]() for new in names.values()}
     for key in flatten(collection.__dask_keys__()):
         new = replace_name_in_key(key, names)

@@ -88,7 +88,7 @@ def only_dim(group: Contents, *, published: bool) -> str | None:
     return min(dims, default=None)
 
 
-def _spans(runs: Iterable[_native.Range]) -> Spans:
+def spans_of(runs: Iterable[_native.Range]) -> Spans:
     return tuple(range(run.start, run.stop) for run in runs)
 
 
@@ -105,7 +105,7 @@ def common_steps(one: Spans, other: Spans) -> Spans:
     return tuple(filter(None, found))
 
 
-def _without(steps: Spans, gaps: Spans) -> Spans:
+def steps_without(steps: Spans, gaps: Spans) -> Spans:
     edges = [0, *(edge for gap in gaps for edge in (gap.start, gap.stop)), 2**62]
     return common_steps(steps, tuple(map(range, edges[::2], edges[1::2])))
 
@@ -123,14 +123,14 @@ class ShownRun:
 
     @classmethod
     def of(cls, run: _native.GroupSteps, *, published: bool) -> "ShownRun":
-        standing = _without(_up_to(run.length), _spans(run.withdrawn))
-        steps = _spans(run.published) if published else standing
+        standing = steps_without(_up_to(run.length), spans_of(run.withdrawn))
+        steps = spans_of(run.published) if published else standing
         return cls(run, run.name, run.dim, run.length, frozenset(run.labels), steps)
 
     @property
     def readable(self) -> Spans:
         """Those of the steps that none of its arrays has dropped."""
-        return _without(self.steps, _spans(self.run.dropped))
+        return steps_without(self.steps, spans_of(self.run.dropped))
 
 
 def _judged_dims(root: Contents, published: bool, has_statics: bool) -> dict[str, set[str]]:
@@ -173,6 +173,8 @@ def shown_steps(info: _native.ArrayInfo, runs: Mapping[str, ShownRun]) -> list[S
             end = run.steps[-1].stop if run.steps else 0
             steps = common_steps(steps, _up_to(end) if info.id in run.labels else run.steps)
         axes.append(steps)
-    stale = _without(_spans(info.withdrawn), _spans(info.rewritten)) if info.late else ()
-    axes[info.order_dim] = _without(_without(axes[info.order_dim], _spans(info.dropped)), stale)
+    stale = steps_without(spans_of(info.withdrawn), spans_of(info.rewritten)) if info.late else ()
+    axes[info.order_dim] = steps_without(
+        steps_without(axes[info.order_dim], spans_of(info.dropped)), stale
+    )
     return axes

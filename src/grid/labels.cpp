@@ -9,6 +9,8 @@
 namespace upwell {
 namespace {
 
+constexpr auto kNamingKeys = {"bounds", "climatology", "coordinates", "grid_mapping"};
+
 std::string GroupOf(const std::string& name) {
   const std::size_t slash = name.rfind('/');
   return slash == std::string::npos ? "" : name.substr(0, slash);
@@ -18,6 +20,17 @@ std::string LastPartOf(const std::string& name) { return name.substr(name.rfind(
 
 bool LiesAlong(const ArraySpec& spec, const std::string& dim) {
   return !spec.scalar && std::ranges::count(spec.dims, dim) > 0;
+}
+
+std::vector<std::string> NamesIn(const Attributes& attributes, const std::string& key) {
+  if (!attributes.contains(key)) return {};
+  std::vector<std::string> names;
+  std::istringstream text(TextOf(attributes, key));
+  for (std::string name; text >> name;) {
+    if (name.ends_with(':')) name.pop_back();  // As in the grid mapping "crs: x y".
+    names.push_back(name);
+  }
+  return names;
 }
 
 // Follows the names that attributes give.
@@ -41,9 +54,7 @@ class LabelFinder {
 
   void AddNamed(const std::string& group, const Attributes& attributes, const std::string& key,
                 std::set<std::string>& named) const {
-    std::istringstream names(TextOf(attributes, key));
-    for (std::string name; names >> name;) {
-      if (name.ends_with(':')) name.pop_back();  // As in the grid mapping "crs: x y".
+    for (const std::string& name : NamesIn(attributes, key)) {
       if (const ArraySpec* found = Find(group, name)) named.insert(found->name);
     }
   }
@@ -67,8 +78,16 @@ class LabelFinder {
 }  // namespace
 
 bool NamesLabels(const Attributes& attributes) {
-  const auto keys = {"bounds", "climatology", "coordinates", "grid_mapping"};
-  return std::ranges::any_of(keys, [&](const char* key) { return attributes.contains(key); });
+  return std::ranges::any_of(kNamingKeys,
+                             [&](const char* key) { return attributes.contains(key); });
+}
+
+std::set<std::string> LabelNamesIn(const Attributes& attributes) {
+  std::set<std::string> names;
+  for (const char* key : kNamingKeys) {
+    for (const std::string& name : NamesIn(attributes, key)) names.insert(LastPartOf(name));
+  }
+  return names;
 }
 
 bool HoldsTimes(const ArraySpec& spec) {
@@ -77,8 +96,7 @@ bool HoldsTimes(const ArraySpec& spec) {
 }
 
 std::set<std::string> AllLabels(const DatasetSpec& dataset) {
-  auto labels =
-      LabelFinder(dataset).NamedAs({"bounds", "climatology", "coordinates", "grid_mapping"});
+  auto labels = LabelFinder(dataset).NamedAs(kNamingKeys);
   for (const ArraySpec& spec : dataset.arrays) {
     if (LiesAlong(spec, LastPartOf(spec.name))) labels.insert(spec.name);
   }

@@ -30,6 +30,8 @@ std::set<std::string> StepLabels(const DatasetSpec& dataset, const std::string& 
 
 // Whether these attributes can make an array a label.
 bool NamesLabels(const Attributes& attributes);
+// The names by which they do so, without any path.
+std::set<std::string> LabelNamesIn(const Attributes& attributes);
 
 // Whether its cells are dates, or count time since one.
 bool HoldsTimes(const ArraySpec& spec);

@@ -6,6 +6,7 @@
 #include "log/encoding.h"
 #include "log/machine.h"
 #include "log/prepared.h"
+#include "log/relabelling.h"
 
 namespace upwell {
 namespace {
@@ -153,6 +154,9 @@ class Finder {
     });
   }
 
+  // Whether a write changes the entries of other arrays. See log/relabelling.h.
+  bool relabels() const { return relabels_; }
+
   Disturbance Finish() && {
     if (found_.chunks.contains(kEveryArray) || found_.chunks.size() > kMostArrays)
       found_.chunks = {{kEveryArray, Sketch::Of(StepSpan::Whole())}};
@@ -165,6 +169,7 @@ class Finder {
     const auto* array = state_.catalog->arrays.Get(ArrayId{part.array()});
     const Result<Box> box = DecodeBox(part.box());
     if (array == nullptr || !box.ok() || box->rank() != (*array)->layout->rank) return;
+    relabels_ = relabels_ || OverwritesLabel(*state_.catalog, **array, *box);
     Sketch written = Sketch::Of(*(*array)->layout, *box);
     if (Sabotaged("note-new-cells")) Add(place, (*array)->id(), written);
     written.steps.stop = std::min(written.steps.stop, SettledSteps(**array));
@@ -183,6 +188,7 @@ class Finder {
 
   const LogState& state_;
   Disturbance found_;
+  bool relabels_ = false;
 };
 
 }  // namespace
@@ -194,7 +200,7 @@ Disturbance DisturbanceBy(const pb::Batch& batch, const LogState& state) {
     finder.AddRecord(place, batch.records(place));
     edits = edits || EditsCatalog(batch.records(place).change());
   }
-  if (edits) finder.AddEdits(batch);
+  if (edits || finder.relabels()) finder.AddEdits(batch);
   return std::move(finder).Finish();
 }
 

@@ -18,6 +18,7 @@
 #include "log/moments.h"
 #include "log/panel.h"
 #include "log/prepared.h"
+#include "log/relabelling.h"
 #include "log/step_rules.h"
 #include "log/write_marks.h"
 
@@ -281,6 +282,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   NoteChangedCells(state_, *before, change, *checked);
   if (reverted != nullptr) NoteRevertedCells(state_, reverted->arrays);
   if (state_.level >= Level::kRelease05) NoteHistory(*before, change, *checked, reverted);
+  if (state_.level >= Level::kRelease06) NoteRelabelled(state_, *before, *checked);
   return {};
 }
 

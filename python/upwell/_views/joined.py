@@ -5,18 +5,18 @@ import itertools
 import math
 import os
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field, fields, replace
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from upwell import _native
+from upwell._guarding import MAX_LIVE_READS, Guard, one_version, tick
 from upwell._indexing import Grid, Plan, plan_outer, plan_points
 from upwell._keys import Indices
 from upwell._views.ahead import Ahead
 from upwell._views.codings import Coding, Form
-from upwell._views.guarding import Guard
 from upwell._views.source import Source
 from upwell._views.sweeps import Taken
 from upwell.errors import Dropped, NotFound, OutOfRange
@@ -98,8 +98,9 @@ class Joined:
     arrays: list[int]  # Zero where a part lacks it.
     codings: list[Coding]
     groups: list[str]
+    steps_dim: str  # As its arrays call it.
     hidden: dict[int, list[int]] = field(default_factory=dict)  # Steps that only it lacks, by part.
-    guard: Guard | None = None
+    guards: dict[int, Guard] = field(default_factory=dict)  # By part. A snapshot needs none.
     checks: list[Check] = field(default_factory=list)
 
     def __post_init__(self) -> None:
@@ -197,17 +198,29 @@ class Joined:
             by_dim = dict(zip(self.dims, taken, strict=True))
             check(sorted({p.part for p in pieces}), by_dim, [self.dims[a] for a in points])
 
+    def guarded(self, pieces: list[Piece], taken: Taken) -> Iterator[tuple[Guard, dict[str, Any]]]:
+        """The guard of each piece, with what the piece takes of its array."""
+        inner = {self.dims[axis]: taken[axis] for axis in self.inner}
+        for part, steps in pieces if self.guards else ():
+            yield self.guards[part], inner | {self.steps_dim: steps} if self._has_steps else inner
+
     def _finish(self, read: _Read, taken: Taken, points: tuple[int, ...]) -> Any:
         """The pieces' bytes."""
-        while read.native is not None:
-            with self.naming_what_has_gone(read.pieces):
-                self.check(read.pieces, taken, points)
-                data, restarts = self.source.reader.finish(read.native)
-                pairs, guard = zip(read.pieces, restarts, strict=True), self.guard
-                if not guard or False not in [guard.holds(*piece, n) for piece, n in pairs]:
+        with self.naming_what_has_gone(pieces := read.pieces):
+            for attempt in range(MAX_LIVE_READS):
+                read = self._prepare(taken, points) if attempt else read
+                if read.native is None:
+                    return None
+                self.check(pieces, taken, points)
+                began, (data, restarts) = tick(), self.source.reader.finish(read.native)
+                found = zip(self.guarded(pieces, taken), restarts, strict=False)
+                if False not in [guard.holds(own, began, count) for (guard, own), count in found]:
                     return data
-            read = self._prepare(taken, points)
-        return None
+            with one_version(self.source.session, self.source.ref) as frozen:
+                for guard, own in self.guarded(pieces, taken):
+                    guard.check_in(frozen, own)
+                still = replace(self, source=Source(frozen, self.source.ref), guards={}, checks=[])
+                return still._finish(still._prepare(taken, points), taken, points)
 
     def _fetch_ahead(self, taken: Taken, points: tuple[int, ...]) -> _Read | None:
         read = self._prepare(taken, points)

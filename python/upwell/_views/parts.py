@@ -4,8 +4,11 @@ from collections.abc import Collection, Hashable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
+from numpy.typing import NDArray
+
 from upwell import _attributes, _native
 from upwell._catalog import Contents, join
+from upwell._runs import ShownRun, shown_steps
 from upwell._session import Session
 from upwell._steps import steps_in
 from upwell.errors import InvalidArgument, NotFound
@@ -19,12 +22,13 @@ _LABELLING = ("units", "coordinates", "bounds", "climatology")
 class Field:
     """One stored array. It keeps what is slow to ask of its `info` again and again."""
 
-    __slots__ = ("attributes", "coding", "dims", "dtype", "fill", "id", "info", "shape")
+    __slots__ = ("attributes", "cells", "coding", "dims", "dtype", "fill", "id", "info", "shape")
 
     def __init__(self, info: _native.ArrayInfo) -> None:
         spec = info.spec
         self.info, self.id, self.attributes = info, info.id, spec.attributes
         self.coding: Any = None  # For `Coding.of` to keep.
+        self.cells: NDArray[Any] | None = None  # Those of a label that the opening has read whole.
         self.dtype, self.fill = spec.dtype, spec.fill_value
         self.dims: tuple[str, ...] = () if spec.scalar else tuple(spec.dims)
         self.shape = tuple(spec.shape) if self.dims else ()
@@ -55,6 +59,8 @@ class Part:
     published: list[int] = field(default_factory=list)
     leader: Field | None = None  # One of the arrays that decide that.
     step_labels: set[str] = field(default_factory=set)
+    variables: list[str] = field(default_factory=list)  # Its other arrays along the steps.
+    run: ShownRun | None = None  # Parts that are alike share it, so its labels may be another's.
 
     @classmethod
     def of(cls, group: Contents, above: "Part | None") -> "Part":
@@ -75,11 +81,22 @@ class Part:
         """Its own array of that name, or else the nearest above it."""
         return self.fields.get(name) or (self.above.find(name) if self.above else None)
 
-    def _ask_steps(self, dim: str) -> tuple[set[str], str | None, list[int]]:
-        """The names of its labels and of its leader, and the steps that it has published."""
+    def shown_steps(self, own: Field) -> list[int]:
+        """Those in which one of its variables has cells to show."""
+        if not (run := self.run):
+            return []
+        spans = shown_steps(info := own.info, {run.dim: run})[own.dims.index(run.dim)]
+        is_late = info.late and info.spec.order == run.dim
+        blank = {*steps_in(info.unwritten)} if is_late else ()
+        return [step for span in spans for step in span if step not in blank]
+
+    def _ask_steps(
+        self, dim: str
+    ) -> tuple[set[str], list[str], str | None, ShownRun | None, list[int]]:
+        """The names of its labels, its variables and its leader, and what it has published."""
         along = {n: info for n, info in self.group.arrays.items() if dim in self.fields[n].dims}
         if not along:
-            return set(), None, []
+            return set(), [], None, None, []
         # Its members go at their own pace.
         steps = _native.GroupSteps.along(self.group.listing(), dim).without_members
         ids = steps.labels
@@ -88,8 +105,9 @@ class Part:
         leaders = [name for name in variables if along[name].spec.order == dim]
         leaders += [dim] if variables and dim in along else []
         if not leaders:
-            return labels, None, []
-        return labels, leaders[0], steps_in(steps.published)
+            return labels, variables, None, None, []
+        run = ShownRun.of(steps, published=True)
+        return labels, variables, leaders[0], run, [step for span in run.steps for step in span]
 
     def find_steps(self, dim: str, known: dict[Any, Any]) -> None:
         """Most parts are alike, and share one answer through `known`."""
@@ -99,7 +117,7 @@ class Part:
             said = [item for item in stored.items() if item[0].startswith(("upwell:", *_LABELLING))]
             key = *said, *((name, self.fields[name].progress()) for name in self.group.arrays)
         found = known.get(key) or known.setdefault(key, self._ask_steps(dim))
-        self.step_labels, leader, self.published = found
+        self.step_labels, self.variables, leader, self.run, self.published = found
         self.leader = self.fields.get(leader)
 
 
@@ -116,12 +134,13 @@ class Cycle:
     members: dict[str, Part]
     counted: list[Part] = field(default_factory=list)  # Of these members, it awaits `count`.
     count: int = 0
+    awaits_others: bool = False  # Whether a member that is not counted has yet to begin.
 
     def runs(self) -> list[Part]:
         return [part for part in (self.part, *self.members.values()) if part.leader]
 
     def lacks_members(self) -> bool:
-        return sum(part.leader is not None for part in self.counted) < self.count
+        return self.awaits_others or sum(bool(part.leader) for part in self.counted) < self.count
 
 
 def _chosen(names: list[str], wanted: Names, what: str, group: str) -> list[str]:
@@ -182,7 +201,15 @@ class Forecast:
         found = cls(
             root, top, [], names, rule is not None and "%n" in rule.format.replace("%%", "")
         )
-        for (last, group), own, (_, counted) in zip(held.items(), paths, declared, strict=True):
+        counts = [
+            {whole[len(group.name) + 1 :] for whole in own}
+            for group, (_, own) in zip(held.values(), declared, strict=True)
+        ]
+        awaited = set().union(*counts) & {*names}
+        is_choice = members is not None and not (
+            isinstance(members, slice) and members == slice(None)
+        )
+        for (last, group), own, counted in zip(held.items(), paths, counts, strict=True):
             part = Part.of(group, top)
             parts = {
                 path: Part.of(groups[own[path]], part).within(inner)
@@ -190,12 +217,20 @@ class Forecast:
                 if path in own
             }
             found.cycles.append(cycle := Cycle(last, orders[last], part.within(inner), parts))
-            if members is None:
-                cycle.counted = [parts[whole[len(group.name) + 1 :]] for whole in counted]
-                cycle.count = _native.declarations_in(group.attributes).cycle_member_count
+            cycle.counted = [parts[path] for path in counted if path in parts]
+            cycle.count = _native.declarations_in(group.attributes).cycle_member_count
+            if is_choice:  # It awaits the chosen ones, unless others have taken their places.
+                cycle.count = min(cycle.count - len(counted - parts.keys()), len(awaited))
         found.dim, known = found._steps_dim(), dict[Any, Any]()
         for part in found.parts():
             part.find_steps(found.dim, known)
+        for cycle in found.cycles:
+            if any(
+                not (own.leader or (cycle.count and own in cycle.counted))
+                for own in cycle.members.values()
+            ):
+                steps = _native.GroupSteps.along(held[cycle.name].listing(), found.dim)
+                cycle.awaits_others = steps.lacks_members
         return found
 
     def parts(self) -> list[Part]:

@@ -57,8 +57,8 @@ def _of_each_place(
 
     def of_piece(part: int, steps: range) -> Any:
         array = frozen.open_array(joined.arrays[part])
-        if joined.guard and not joined.guard.holds(part, steps, array.info().restarts):
-            raise _MustRead
+        for guard, selection in joined.guarded([Piece(part, steps)], taken):
+            guard.check_in(frozen, selection)
         index = tuple(as_key(steps if a == joined.along else taken[a]) for a in joined.stored)
         own = coding if joined.form.is_as_stored else _decoding(joined.codings[part])
         dims = [joined.dims[axis] for axis in over]

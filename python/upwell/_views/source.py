@@ -29,7 +29,8 @@ class Source:
     def read_corners(
         self, fields: Sequence[Field], shape: Sequence[int] | None = None
     ) -> list[NDArray[Any]]:
-        """The first cells of each array, or all of them, in one read. They have one rank."""
+        """The first cells of each array, or all of them, in one read. They have one rank. A field
+        that is read whole keeps its cells."""
         shapes = [field.shape if shape is None else shape for field in fields]
         dtypes = [np.dtype(field.dtype) for field in fields]
         sizes = [math.prod(own) * dtype.itemsize for own, dtype in zip(shapes, dtypes, strict=True)]
@@ -43,10 +44,15 @@ class Source:
                 self.reader.plan(arrays, boxes, ones, [*filter(None, sizes)])
             )
         stops = np.cumsum(sizes).tolist()
-        return [
+        found: list[NDArray[Any]] = [
             np.ndarray(own, dtype, data, stop - size)
             for own, dtype, size, stop in zip(shapes, dtypes, sizes, stops, strict=True)
         ]
+        kept: dict[Any, NDArray[Any]] = {}  # Equal ones are held, and pickled, once.
+        for field, cells in zip(fields, found, strict=True) if shape is None else ():
+            key = field.dtype, field.shape, (stored := cells.tobytes())
+            field.cells = kept.setdefault(key, np.ndarray(cells.shape, cells.dtype, stored))
+        return found
 
     def stats(self) -> ReaderStats:
         return ReaderStats.of(self.reader.stats())

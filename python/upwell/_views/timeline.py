@@ -8,11 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from upwell._fills import NOT_A_TIME
+from upwell._guarding import kept_cells
 from upwell._keys import Indices
 from upwell._steps import steps_in
 from upwell._views import clocks
 from upwell._views.codings import Coding, check_same
-from upwell._views.guarding import kept_cells
 from upwell._views.parts import LEAVE_OUT, Cycle, Field, Forecast, Part
 from upwell._views.source import Source
 from upwell.errors import InvalidArgument
@@ -24,7 +24,6 @@ class Run:
 
     part: Part
     label: Field | None  # The array that has their times.
-    stored: bytes  # All of its cells.
     steps: Indices  # Those that are published and still kept.
     times: NDArray[Any]  # Of those, as ticks or plain numbers.
     first: Any  # The time of its first step, published or not.
@@ -42,13 +41,13 @@ def _label(part: Part, dim: str) -> Field | None:
     return next((field for field in labels if Coding.of(field).clock), plain)
 
 
-def _kept_steps(part: Part, dim: str) -> list[int]:
-    """Those that any variable still has."""
+def _kept_steps(part: Part, is_best: bool) -> list[int]:
+    """Those that any variable shows. For "best", a late one will not do."""
     if not part.leader or not part.leader.info.dropped:
         return part.published
-    along = (f for name, f in part.fields.items() if dim in f.dims and name not in part.step_labels)
-    gone = set.intersection(*({*steps_in(field.info.dropped)} for field in along))
-    return [step for step in part.published if step not in gone]
+    found = [part.fields[name] for name in part.variables]
+    leading = [field for field in found if is_best and not field.info.late]
+    return sorted({step for field in leading or found for step in part.shown_steps(field)})
 
 
 class Timeline:
@@ -74,13 +73,12 @@ class Timeline:
         self.has_dates = bool(found and found[0].calendar)
         self.calendar = (found[0].calendar if found else None) or clocks.USUAL_CALENDAR
         self.tick_ns = min((clock.tick_ns for clock in found), default=clocks.MICROSECOND_NS)
-        cells = {id(f): kept_cells(source.session, f.id)[0] for f in fields if f.info.dropped}
-        whole = [field for field in fields if id(field) not in cells]
-        cells |= zip(map(id, whole), source.read_corners(whole), strict=True)
+        source.read_corners([field for field in fields if not field.info.dropped])
+        for field in fields:
+            if field.cells is None:
+                field.cells = kept_cells(source.session, field.info)
         self._decoded = functools.cache(self._decode)
-        self.runs = {
-            part: self._run(part, label, cells.get(id(label))) for part, label in begun.items()
-        }
+        self.runs = {part: self._run(part, label) for part, label in begun.items()}
         del self._decoded
         self.origins = np.array([*map(self._origin, forecast.cycles)], np.int64)
         if self.is_best and begun and not (self.has_dates or (found and not forecast.is_counted)):
@@ -94,16 +92,16 @@ class Timeline:
         cells = np.frombuffer(stored, coding.dtype)
         return coding.ticks(cells, self.tick_ns) if coding.clock else coding.values(cells)
 
-    def _run(self, part: Part, label: Field | None, cells: NDArray[Any] | None) -> Run:
-        steps = np.array(_kept_steps(part, self._forecast.dim), np.int64)
-        if label is None or cells is None:
-            return Run(part, None, b"", steps, steps, 0)
-        times = self._decoded(Coding.of(label), stored := cells.tobytes())
+    def _run(self, part: Part, label: Field | None) -> Run:
+        steps = np.array(_kept_steps(part, self.is_best), np.int64)
+        if label is None or label.cells is None:
+            return Run(part, None, steps, steps, 0)
+        times = self._decoded(Coding.of(label), label.cells.tobytes())
         first = 0
         if dropped := steps_in(label.info.dropped):
             steps = np.setdiff1d(steps, dropped)
             first = min({*range(len(times))} - {*dropped}, default=0)
-        return Run(part, label, stored, steps, times[steps], times[first])
+        return Run(part, label, steps, times[steps], times[first])
 
     def _runs_of(self, cycle: Cycle) -> list[Run]:
         return [self.runs[part] for part in cycle.runs() if part in self.runs]

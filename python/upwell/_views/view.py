@@ -10,15 +10,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from upwell import _attributes, _native
+from upwell import _attributes
 from upwell._agreement import labels_among, outline
 from upwell._blocks import grown
 from upwell._fills import NOT_A_TIME
+from upwell._guarding import Guard, Label
 from upwell._session import Session
-from upwell._steps import stale_steps, steps_in
 from upwell._views import clocks, grids
 from upwell._views.codings import Coding, Form, check_same, common_form
-from upwell._views.guarding import Guard, Opened
 from upwell._views.joined import Joined, Places
 from upwell._views.parts import LEAVE_OUT, Field, Forecast, Names, Part
 from upwell._views.source import Source
@@ -77,10 +76,9 @@ def _fixed(name: str, dims: Sequence[str], cells: Any, attrs: dict[str, Any]) ->
     return Fixed(Form(name, cells.dtype, attrs, attrs.get("_FillValue")), tuple(dims), cells)
 
 
-def _hidden_steps(info: _native.ArrayInfo) -> list[int]:
-    """Those that it lacks, whatever its part has published."""
-    late = [*stale_steps(info), *steps_in(info.unwritten)] if info.late else []
-    return late + steps_in(info.dropped)
+def _may_label(label: Field, field: Field) -> bool:
+    """A scalar, and netCDF's text, labels everything."""
+    return len(label.dims) <= (label.dtype == "S1") or label.dims[0] in field.dims
 
 
 class _Builder:
@@ -104,7 +102,7 @@ class _Builder:
         self._unit_ns = 0  # Of the valid times.
         levels = range(len(self._levels))
         self._places = {at: self._places_at(*at) for at in itertools.product(levels, (False, True))}
-        self._runs = [*map(self._runs_at, levels)]
+        self._stored: list[tuple[Joined, Sequence[Part | None], Sequence[Field | None]]] = []
 
     def _times(self, name: str, dims: list[str], ticks: Any, role: str, dated: bool = True) -> None:
         line, ticks = self._line, np.asarray(ticks, np.int64)
@@ -155,16 +153,30 @@ class _Builder:
         rows = [line.row_of.get(part, 0) if part else 0 for part in self._levels[level]]
         return replace(places, rows=np.array(rows, np.int64), table=line.table)
 
-    def _runs_at(self, level: int) -> list[Opened | None]:
-        shared: dict[bytes, bytes] = {}  # Equal times are then pickled once.
+    def _add_guards(self, names: Collection[str]) -> None:
+        """Call once the labels, which have those names, have been read."""
+        session, steps = self._source.session, self._forecast.dim
+        label_of = functools.cache(lambda field: Label.of(field.info, field.cells, steps))
+        known: dict[tuple[Part | None, tuple[str, ...]], tuple[Label, ...]] = {}
 
-        def opened(part: Part | None) -> Opened | None:
-            if not (part and part.leader and (run := self._line.runs.get(part))):
-                return None
-            leader, times = part.leader.info, shared.setdefault(run.stored, run.stored)
-            return Opened(leader.id, leader.restarts, run.label.info.id if run.label else 0, times)
+        def labels_of(part: Part | None, field: Field) -> tuple[Label, ...]:
+            if part is None:
+                return (label_of(field),)
+            if (part, field.dims) not in known:
+                run = self._line.runs.get(part)
+                found = dict.fromkeys([run and run.label, *map(part.find, names)])
+                fitting = (own for own in found if own and _may_label(own, field))
+                known[part, field.dims] = tuple(map(label_of, fitting))
+            return known[part, field.dims]
 
-        return [*map(opened, self._levels[level])]
+        for joined, parts, fields in self._stored if session.snapshot is None else ():
+            for at, (part, field) in enumerate(zip(parts, fields, strict=True)):
+                if field:
+                    leader = part.leader.info if part and part.leader else None
+                    leaders = {steps: leader} if steps in field.dims else {}
+                    joined.guards[at] = Guard.of(
+                        session, field.info, labels_of(part, field), leaders
+                    )
 
     def _check_shapes(self, fields: list[Field]) -> None:
         steps, kinds = self._forecast.dim, {(f.dims, f.shape): f for f in fields}.values()
@@ -200,33 +212,33 @@ class _Builder:
             [field.id if field else 0 for field in fields],
             [Coding.of(field) if field else usual for field in fields],
             [part.group.name if part else "" for part in self._levels[level]],
+            steps,
         )
 
     def _stacked(self, name: str, fields: list[Field | None], level: int) -> Joined:
         """A variable of which each part has its own."""
         present, steps = [*filter(None, fields)], self._forecast.dim
         has_steps = steps in present[-1].dims
-        places, hidden, restarts = self._places[level, has_steps], {}, []
-        axis = present[-1].dims.index(steps) if has_steps else None
-        for part, field in enumerate(fields if has_steps else ()):
-            info = field.info if field and field.info.order_dim == axis else None
-            restarts.append(info.restarts if info else -1)
-            if info and (own := _hidden_steps(info)):
-                hidden[part] = own
-        guard = None
-        if has_steps and self._source.session.snapshot is None:
-            arrays = [field.id if field else 0 for field in fields]
-            guard = Guard(self._source.session, self._runs[level], arrays, restarts)
+        places, parts, hidden = self._places[level, has_steps], self._levels[level], {}
+        for at, (part, field) in enumerate(zip(parts, fields, strict=True) if has_steps else ()):
+            if part and field and (field.info.late or field.info.dropped):
+                hidden[at] = sorted({*part.published} - {*part.shown_steps(field)})
+        hidden = {at: own for at, own in hidden.items() if own}
         unit_ns = self._unit_ns if name == self._bounds else 0
         form = common_form(name, present, has_gaps=False, unit_ns=unit_ns)
-        joined = replace(self._joined(form, fields, places, level), hidden=hidden, guard=guard)
+        joined = replace(self._joined(form, fields, places, level), hidden=hidden)
+        self._stored.append((joined, parts, fields))
         if form.missing is None and -1 in joined.locate(tuple(map(range, joined.shape)))[1]:
             joined.form = common_form(name, present, has_gaps=True)
         return joined
 
-    def _shared(self, name: str, fields: list[Field | None], level: int) -> Joined | Fixed:
-        """A label. A scalar, such as a member's number, may differ. A grid may not."""
-        copies = [*{field.id: field for field in fields if field}.values()]
+    def _shared(
+        self, name: str, fields: list[Field | None], level: int, above: list[Field]
+    ) -> Joined | Fixed:
+        """A label. A scalar, such as a member's number, may differ. A grid may not. `above` are its
+        namesakes that label the variables of higher levels, which would be shown under it."""
+        copies = [*{field.id: field for field in (*above, *fields) if field}.values()]
+        self._check_shapes(copies if above else [])
         form, last = common_form(name, copies, has_gaps=False), copies[-1]
         if len(last.dims) <= (last.dtype == "S1" and last.dims != (name,)):
             (_, value), *others = grids.distinct_values(self._source, form, copies)
@@ -236,6 +248,7 @@ class _Builder:
             return Fixed(form, last.dims, cells)
         shown = self._joined(form, [last], self._places[_TOP, False], _TOP)
         shown.groups = [last.name.rpartition("/")[0]]
+        self._stored.append((shown, [None], [last]))
         if len(copies) > 1:
             self._large[name] = shown
         return shown
@@ -311,7 +324,9 @@ class _Builder:
                 self._source.reader.know(field.info)
             shown = f"stored_{name}" if name in axes else name
             if name in labels and not has_steps:
-                self._variables[shown] = self._shared(name, fields, level)
+                higher = {at for at, f in names.values() if at < level and _may_label(newest, f)}
+                above = (part.find(name) for at in higher for part in self._levels[at] if part)
+                self._variables[shown] = self._shared(name, fields, level, [*filter(None, above)])
             else:
                 self._variables[shown] = joined = self._stacked(name, fields, level)
                 stacked.append((joined, level))
@@ -322,6 +337,7 @@ class _Builder:
                 f"{self._sizes[clash[0]][1].name!r} has a dimension {clash[0]!r}, which is the "
                 "name of one of the view's own; leave it out with drop_variables="
             )
+        self._add_guards(sorted(labels))
         comparison = functools.cache(self._comparison)
         for (joined, level), (name, shown_label) in itertools.product(stacked, self._large.items()):
             if {*shown_label.dims} & {*joined.dims} and (check := comparison(name, level)):

@@ -13,6 +13,7 @@ import xarray as xr
 
 from upwell import _reducing, _weighing
 from upwell._array import Array
+from upwell._guarding import tick
 from upwell._stats import ReaderStats
 from upwell._views import reducing as view_reducing
 from upwell._views.joined import Joined
@@ -74,6 +75,14 @@ def _of_view(array: xr.DataArray, statistic: str, dims: set[Hashable], weights: 
     return None
 
 
+def _still_holds(array: xr.DataArray, began: int) -> bool:
+    if not (layers := Layers.of(lazy_data(array.variable))):
+        return False
+    if (cells := layers.cells).guard:
+        cells.handle._native.refresh()
+    return cells.holds(cells.pinned(layers.key.tuple), began)
+
+
 def _on_nodes(array: xr.DataArray, statistic: str, dims: set[Hashable], weights: Any) -> Any:
     """The values of the result, or None if xarray must work them out."""
     if weights is not None:
@@ -87,18 +96,16 @@ def _on_nodes(array: xr.DataArray, statistic: str, dims: set[Hashable], weights:
     stored = zip(box.array.info().spec.dims, box.index, strict=True)
     names = dict(zip(array.dims, (dim for dim, i in stored if isinstance(i, slice)), strict=True))
     over = [names[dim] for dim in array.dims if dim in dims]
+    read = [array]
     if weights is not None:
+        read += [weights] if _stored(weights, weights.dims) else []
         weights = Accessor(weights)._as_weights([names[dim] for dim in weights.dims])
     with contextlib.suppress(ValueError, OverflowError):  # The nodes refuse what is past a limit.
-        layers = Layers.of(lazy_data(array.variable))
-        guard = layers.cells.guard if layers else None
-        before = guard and guard.restarts()
+        began = tick()
         values = _weighing.reduce(
             box.session, box.array, statistic, over, box.index, weights, box.coding
         )
-        if guard:
-            guard.check(box.array.refresh(), box.index)
-        return values if before == (guard and guard.restarts()) else None
+        return values if all(_still_holds(one, began) for one in read) else None
     return None
 
 

@@ -5,11 +5,11 @@ import inspect
 import sys
 import warnings
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 import xarray as xr
-from numpy.typing import NDArray
 from xarray.backends import (
     AbstractDataStore,
     BackendEntrypoint,
@@ -27,6 +27,7 @@ from upwell._catalog import Contents, join
 from upwell._cluster import URL_SCHEME, locate
 from upwell._fills import cf_attrs, has_time_units, with_bounds
 from upwell._group import Group
+from upwell._guarding import Guard
 from upwell._runs import ShownRun, shown_runs
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
@@ -35,7 +36,7 @@ from upwell._xarray import accessor, foresight, hooks, viewing
 from upwell._xarray.cells import BlankedCells, KeptLabels, LazyCells, kept_labels
 from upwell._xarray.dates import as_dates
 from upwell._xarray.lining_up import lined_up, selection_of
-from upwell._xarray.restarts import MAX_IDLE_LABELS, RestartGuard, RestartGuards
+from upwell._xarray.opened_labels import OpenedLabels
 from upwell.errors import InvalidArgument, NotFound
 
 
@@ -65,15 +66,20 @@ class _Cells(LazyCells):
     """Wherever these arrive, also in dask's scheduler and workers, reads are asked for ahead."""
 
     def __init__(
-        self, array: Array, shape: tuple[int, ...], dtype: np.dtype[Any], guard: RestartGuard | None
+        self,
+        array: Array,
+        shape: tuple[int, ...],
+        dtype: np.dtype[Any],
+        guard: Guard | None,
+        root: str,
     ) -> None:
-        super().__init__(array, shape, dtype, guard)
+        super().__init__(array, shape, dtype, guard, root)
         foresight.handles.setdefault(array._token, array)
         hooks.watch_chunking()
         hooks.watch_loading()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _unpickled, (self.handle, self.shape, self.dtype, self.guard)
+        return _unpickled, (self.handle, self.shape, self.dtype, self.guard, self.root)
 
     def __deepcopy__(self, memo: Any) -> "_Cells":
         return self
@@ -112,50 +118,29 @@ def _readable(runs: dict[str, ShownRun]) -> dict[str, Any]:
     return {dim: selection_of(run.readable) for dim, run in runs.items()}
 
 
-def _read_indexes(session: Session, groups: list[Contents]) -> dict[int, NDArray[Any]]:
-    """Coordinates of dimensions, all at once and by their ids. It may leave any out."""
-    infos = [
-        info
-        for group in groups
-        for name, info in group.arrays.items()
-        if dims_of(info.spec) == (name,) and not info.dropped
-        if info.spec.shape[0] <= MAX_IDLE_LABELS or has_time_units(cf_attrs(info.spec))
-    ]
-    found = _native.read_each(
-        [
-            (session.open_array(i), slice(i.spec.shape[0]), np.dtype(i.spec.dtype), False)
-            for i in infos
-        ]
-    )
-    return {info.id: cells for info, cells in zip(infos, found, strict=True) if cells is not None}
-
-
 def _decode(
     session: Session,
     contents: Contents,
     steps: dict[str, Any],
-    indexes: dict[int, NDArray[Any]],
-    restarts: RestartGuards,
+    labels: OpenedLabels,
     **options: Any,
 ) -> xr.Dataset:
-    arrays, variables = contents.open(session), {}
-    guards = restarts.of(contents, arrays) if session.snapshot is None else {}
-    published = steps.keys() & contents.sizes().keys() if session.snapshot is None else set()
-    for dim in published:
-        guards = {name: RestartGuard() for name in contents.along(dim)} | guards
+    arrays, variables, lazies = contents.open(session), {}, {}
     specs = {name: info.spec for name, info in contents.ordered_arrays().items()}
     attrs = {name: cf_attrs(spec) for name, spec in specs.items()}
     dated, sizes = with_bounds(attrs), dict[str, int]()
     for name, spec in specs.items():
         array, info, dims = arrays[name], contents.arrays[name], _dims(name, spec, sizes)
         dtype = np.dtype(object) if _attributes.note(spec.attributes, "text") else array.dtype
-        cells: LazyCells = _Cells(array, shape_of(spec), dtype, guards.get(name))
+        cells: LazyCells = _Cells(array, shape_of(spec), dtype, None, labels.root)
+        kept = labels.cells.get(info.id)
         if dims == [name] and info.dropped:
-            cells = KeptLabels(array, kept_labels(array, info, dtype))
+            cells = KeptLabels(array, kept_labels(array, info, dtype, kept))
         elif info.late and info.withdrawn and spec.order in steps:
             cells = BlankedCells(cells, info)
-        elif info.id in indexes:
-            cells = KeptLabels(array, np.asarray(indexes[info.id], dtype))
+        elif dims == [name] and kept is not None:
+            cells = KeptLabels(array, np.asarray(kept, dtype))
+        lazies[name] = cells
         encoding = {"preferred_chunks": dict(zip(dims, array.chunks, strict=True))}
         variable = xr.Variable(dims, LazilyIndexedArray(cells), attrs[name], encoding)
         if has_time_units(dated[name]) and dtype.kind in "iuf":
@@ -163,8 +148,8 @@ def _decode(
         variables[name] = variable.isel(steps, missing_dims="ignore") if steps else variable
     store = _Store(variables, _attributes.decode(contents.attributes))
     dataset = StoreBackendEntrypoint().open_dataset(store, **options)
-    for dim in published:
-        restarts.keep_published(contents, arrays, dim, guards)
+    for name, guard in labels.guards(contents, steps).items():
+        lazies[name].guard = guard  # Only now, so that a change fails reads and not the opening.
     dataset.set_close(accessor.Opened(arrays.values()))
     return dataset
 
@@ -173,8 +158,8 @@ def dataset_of(
     session: Session, group: Contents, steps: dict[str, Any], **options: Any
 ) -> xr.Dataset:
     """`steps` selects by dimension, and `options` are xarray's for decoding."""
-    indexes = _read_indexes(session, [group])
-    return _decode(session, group, steps, indexes, RestartGuards(indexes), **options)
+    labels = OpenedLabels(session, replace(group, groups={}))
+    return _decode(session, group, steps, labels, **options)
 
 
 class _NoSuchDataset(NotFound, FileNotFoundError):
@@ -235,12 +220,9 @@ def _fetch(
 def _open_groups(
     session: Session, root: Contents, runs: dict[str, dict[str, ShownRun]], options: dict[str, Any]
 ) -> dict[str, xr.Dataset]:
-    indexes = _read_indexes(session, [group for _, group in root.walk()])
-    restarts = RestartGuards(indexes)
+    labels = OpenedLabels(session, root)
     return {
-        f"/{path}": _decode(
-            session, group, _readable(runs.get(path, {})), indexes, restarts, **options
-        )
+        f"/{path}": _decode(session, group, _readable(runs.get(path, {})), labels, **options)
         for path, group in root.walk()
     }
 

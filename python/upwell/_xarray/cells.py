@@ -19,10 +19,10 @@ from upwell import _native, _reading
 from upwell._array import Array
 from upwell._casting import cast_exactly
 from upwell._fills import fill_means_missing
+from upwell._guarding import MAX_LIVE_READS, Guard, one_version, tick
 from upwell._indexing import Plan, Planner, plan_numpy, plan_outer, plan_points
 from upwell._steps import kept_runs, stale_steps
-from upwell._xarray.restarts import RestartGuard
-from upwell.errors import Dropped, LimitExceeded
+from upwell.errors import Dropped, LimitExceeded, OutOfRange
 
 Key = indexing.ExplicitIndexer  # xarray's guide for backends documents it, and its subclasses.
 Arrange = Callable[[Any], NDArray[Any]]
@@ -162,9 +162,12 @@ class LazyCells(BackendArray):
         array: Array,
         shape: tuple[int, ...],
         dtype: np.dtype[Any],
-        guard: RestartGuard | None = None,
+        guard: Guard | None = None,
+        root: str = "",
     ) -> None:
-        self.handle, self.shape, self.dtype, self.guard = array, shape, dtype, guard
+        """`root` is the group that was opened, which holds all that the guard looks at."""
+        self.handle, self.shape, self.dtype = array, shape, dtype
+        self.guard, self.root = guard, root
 
     def pinned(self, items: tuple[Any, ...]) -> tuple[Any, ...]:
         return tuple(map(_pinned, items, self.shape))
@@ -186,7 +189,10 @@ class LazyCells(BackendArray):
         native, guarded = self.handle._native, self.guard is not None
         for delivery in _deliveries():
             if delivery.handle is self.handle and (read := delivery.claim(_label(key))):
-                return delivery.take(read)
+                # Its boxes may span steps that were not asked for, and that have gone since.
+                with contextlib.suppress(Dropped, OutOfRange):
+                    return delivery.take(read)
+                break
         items, planner, arrange = self._request(key)
         cells = (
             native.read_plain(items, self.handle.dtype, guarded) if planner is plan_numpy else None
@@ -195,16 +201,24 @@ class LazyCells(BackendArray):
             return cells
         return arrange(_reading.read(native, items, planner, sees_restarts=guarded))
 
-    def holds(self, items: tuple[Any, ...], guard: RestartGuard, before: object) -> bool:
-        """Whether cells that were just read may be used. `before` are the restarts until then."""
-        guard.check(self.handle._native.info(), items)
-        return guard.restarts() == before
+    def _selection(self, items: tuple[Any, ...]) -> dict[str, Any]:
+        return dict(zip(self.handle.dims, items, strict=True))
 
-    def _guarded(self, key: Key, guard: RestartGuard) -> Any:
-        while True:
-            before, cells = guard.restarts(), self._read(key)
-            if self.holds(self.pinned(key.tuple), guard, before):
+    def holds(self, items: tuple[Any, ...], began: int) -> bool:
+        """As `Guard.holds`, once the handle has heard of every restart before the cells."""
+        restarts = self.handle._native.info().restarts
+        return not self.guard or self.guard.holds(self._selection(items), began, restarts)
+
+    def _guarded(self, key: Key, guard: Guard) -> Any:
+        pinned = self.pinned(key.tuple)
+        for _ in range(MAX_LIVE_READS):
+            began, cells = tick(), self._read(key)
+            if self.holds(pinned, began):
                 return cells
+        with one_version(guard.session, self.root, guard.array) as frozen:
+            guard.check_in(frozen, self._selection(pinned))
+            items, planner, arrange = self._request(key)
+            return arrange(_reading.read(frozen.open_array(guard.array), items, planner))
 
     def __getitem__(self, key: Key) -> NDArray[Any]:
         if (waiting := early.get()) and (self, _label(key)) in waiting:
@@ -226,10 +240,10 @@ def read_each(reads: Sequence[tuple[LazyCells, Key]]) -> Early:
     delivering = defaultdict[Array, list[Delivery]](list)
     for delivery in _deliveries():
         delivering[delivery.handle].append(delivery)
-    claims, delivered, plain = [], [], []
+    claims, delivered, plain, began = [], [], [], tick()
     for lazy, key in reads:
         label = _label(key)
-        own = lazy, label, lazy.pinned(key.tuple), lazy.guard and lazy.guard.restarts()
+        own = lazy, label, lazy.pinned(key.tuple)
         if claim := next(((d, r) for d in delivering[lazy.handle] if (r := d.claim(label))), None):
             claims.append(claim)
             delivered.append(own)
@@ -238,23 +252,26 @@ def read_each(reads: Sequence[tuple[LazyCells, Key]]) -> Early:
     results = Delivery.take_each(claims) + _native.read_each(
         [
             (lazy.handle._native, items, lazy.handle.dtype, bool(lazy.guard))
-            for lazy, _, items, _ in plain
+            for lazy, _, items in plain
         ]
     )
     found: Early = {}
-    for (lazy, label, items, before), cells in zip(delivered + plain, results, strict=True):
-        if cells is not None and (not lazy.guard or lazy.holds(items, lazy.guard, before)):
+    for (lazy, label, items), cells in zip(delivered + plain, results, strict=True):
+        if cells is not None and lazy.holds(items, began):
             found[lazy, label] = cells
     return found
 
 
-def kept_labels(array: Array, info: _native.ArrayInfo, dtype: np.dtype[Any]) -> NDArray[Any]:
-    """Those of dropped steps are missing: xarray needs all of a coordinate to open."""
+def kept_labels(
+    array: Array, info: _native.ArrayInfo, dtype: np.dtype[Any], read: NDArray[Any] | None
+) -> NDArray[Any]:
+    """Those of dropped steps are missing: xarray needs all of a coordinate to open. `read` has its
+    cells, if they were read already."""
     can_say_so = fill_means_missing(info.spec)
     dtype = dtype if can_say_so else np.result_type(dtype, float)
     labels = np.full(info.spec.shape, array.fill_value if can_say_so else np.nan, dtype)
     for run in kept_runs(info):
-        labels[run] = cast_exactly(array[run], dtype, array.name)
+        labels[run] = cast_exactly(array[run] if read is None else read[run], dtype, info.spec.name)
     return labels
 
 
@@ -273,7 +290,7 @@ class BlankedCells(LazyCells):
     """A late variable whose stale steps read as fill, since the model has gone on without."""
 
     def __init__(self, cells: LazyCells, info: _native.ArrayInfo) -> None:
-        super().__init__(cells.handle, cells.shape, cells.dtype, cells.guard)
+        super().__init__(cells.handle, cells.shape, cells.dtype, cells.guard, cells.root)
         lengths = [n if axis == info.order_dim else 1 for axis, n in enumerate(self.shape)]
         self._blank = np.zeros(lengths, bool)
         self._blank.flat[stale_steps(info)] = True

@@ -1,0 +1,121 @@
+"""Reads the labels that a dataset or tree keeps from its opening, and makes its arrays' guards."""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell import _native
+from upwell._catalog import Contents, parent_of
+from upwell._fills import cf_attrs, has_time_units
+from upwell._guarding import Guard, Label, kept_cells
+from upwell._session import Session
+from upwell._spec import dims_of, shape_of
+
+# Labels are kept, and sent to dask's workers. A longer coordinate that holds no times is taken for
+# a mesh's. Labels that are neither the coordinate of a dimension nor its times have the second.
+MAX_IDLE_LABELS = 100_000
+MAX_OTHER_LABEL_CELLS = 10_000
+
+
+def _sizes(info: _native.ArrayInfo) -> dict[str, int]:
+    return dict(zip(dims_of(info.spec), info.spec.shape, strict=False))
+
+
+def _is_kept(group: Contents, name: str, steps: str | None) -> bool:
+    spec = group.arrays[name].spec
+    dims, count = dims_of(spec), math.prod(spec.shape)
+    if count <= (MAX_IDLE_LABELS if name in dims else MAX_OTHER_LABEL_CELLS):
+        return True
+    if len(dims) == 1 and has_time_units(cf_attrs(spec)):
+        return True
+    return len(dims) <= 2 and dims[0] == steps and name in group.labels(dims[0])
+
+
+class OpenedLabels:
+    def __init__(self, session: Session, root: Contents) -> None:
+        self._session, self._groups = session, {group.name: group for _, group in root.walk()}
+        self.root = "" if root.lone else root.ref
+        self._labels = defaultdict[int, list[Label]](list)  # By the array that they label.
+        self._homes = {i.id: n for n, group in self._groups.items() for i in group.arrays.values()}
+        infos = {i.spec.name: i for group in self._groups.values() for i in group.arrays.values()}
+        labelled: dict[str, list[str]] = {}
+        if session.snapshot is None and not root.lone:
+            attributes = {name: group.attributes for name, group in self._groups.items()}
+            labelled = _native.labelled_arrays([i.spec for i in infos.values()], attributes)
+        kept, steps_of = [], dict[str, str | None]()
+        for group in self._groups.values():
+            steps = group.steps_dim() if labelled else None
+            for name, info in group.arrays.items():
+                steps_of[info.spec.name] = steps
+                is_label = labelled.get(info.spec.name) or dims_of(info.spec) == (name,)
+                kept += [info] if is_label and _is_kept(group, name, steps) else []
+        self.cells = self._read([info for info in kept if not info.dropped])  # By id.
+        for info in kept:
+            is_left = info.dropped or math.prod(info.spec.shape) > MAX_OTHER_LABEL_CELLS
+            is_left = is_left or dims_of(info.spec) == (info.spec.name.rpartition("/")[2],)
+            if is_left and info.id not in self.cells and labelled.get(info.spec.name):
+                self.cells[info.id] = kept_cells(session, info)
+        for name, arrays in labelled.items():
+            label = Label.of(info := infos[name], self.cells.get(info.id), steps_of[name])
+            for array in map(infos.__getitem__, arrays):
+                if self._reaches(info, array):
+                    self._labels[array.id].append(label)
+            if arrays:  # It is read on demand too.
+                self._labels[info.id].append(label)
+
+    def _read(self, infos: list[_native.ArrayInfo]) -> dict[int, NDArray[Any]]:
+        """All at once. It may leave any out."""
+        keys = [tuple(map(slice, shape_of(info.spec))) for info in infos]
+        found = _native.read_each(
+            [
+                (self._session.open_array(info), key, np.dtype(info.spec.dtype), False)
+                for info, key in zip(infos, keys, strict=True)
+            ]
+        )
+        return {i.id: cells for i, cells in zip(infos, found, strict=True) if cells is not None}
+
+    def _sharing(self, name: str, dim: str) -> Iterator[Contents]:
+        """That group, and those above it with which it shares the dimension."""
+        while group := self._groups.get(name):
+            yield group
+            if dim in group.own_dims() or dim in group.arrays or not name:
+                return
+            name = parent_of(name)
+
+    def _reaches(self, label: _native.ArrayInfo, array: _native.ArrayInfo) -> bool:
+        home, own = self._homes[label.id], self._homes[array.id]
+        if home == own:
+            return True
+        sizes = _sizes(array)
+        return all(
+            sizes[dim] == length and any(group.name == home for group in self._sharing(own, dim))
+            for dim, length in _sizes(label).items()
+            if dim in sizes
+        )
+
+    def _leader(self, group: Contents, dim: str) -> _native.ArrayInfo | None:
+        for own in self._sharing(group.name, dim):
+            found = {n: i for n, i in own.arrays.items() if i.spec.order == dim and not i.late}
+            if found and dim in own.sizes():
+                return found[min(found, key=own.labels(dim).__contains__)]
+        return None
+
+    def guards(self, group: Contents, published: Collection[str]) -> dict[str, Guard]:
+        """Along the dimensions in `published`, the group shows only such steps."""
+        if self._session.snapshot is not None:
+            return {}
+        leaders = {dim: self._leader(group, dim) for dim in published}
+        return {
+            name: Guard.of(
+                self._session,
+                info,
+                tuple(self._labels[info.id]),
+                {dim: leaders[dim] for dim in dims_of(info.spec) if dim in leaders},
+            )
+            for name, info in group.arrays.items()
+            if dims_of(info.spec) != (name,)  # xarray loads an index as part of the opening.
+        }

@@ -1,0 +1,156 @@
+"""A dataset or view that is open never gives cells under other labels, units or packing."""
+
+import pickle
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import upwell
+from upwell import _guarding
+from upwell._xarray import cells, opened_labels
+
+OPENINGS = {
+    "dataset": lambda top: xr.open_dataset(top["2027-01-05"], cache=False),
+    "published": lambda top: xr.open_dataset(top["2027-01-05"], published=True, chunks={}),
+    "tree": lambda top: xr.open_datatree(top, cache=False)["2027-01-05"].to_dataset(),
+    "best": lambda top: xr.open_dataset(top, view="best", cache=False),
+    "cube": lambda top: pickle.loads(pickle.dumps(xr.open_dataset(top, view="cube", chunks={}))),
+}
+
+
+@pytest.fixture(params=OPENINGS)
+def opening(request):
+    return OPENINGS[request.param]
+
+
+@pytest.fixture
+def forecast(store, name):
+    top = store.create_group(name)
+    top.set_cycles("%Y-%m-%d")
+    run = top.create_group("2027-01-05")
+    run.create_array("time", 0, "i8", dims="time", attrs={"units": "hours since 2027-01-05"})
+    run.create_array("x", 2, "f4", dims="x")[:] = [0, 1]
+    run.create_array("lat", 2, "f4", dims="x")[:] = [50, 51]
+    run.create_array("height", (), "f4")[...] = 2
+    run.create_array("crs", (), "i4", attrs={"grid_mapping_name": "mercator", "false_easting": 0})
+    attrs = {"scale_factor": 0.5, "units": "K", "coordinates": "lat height", "grid_mapping": "crs"}
+    run.create_array("sst", (0, 2), "i2", dims=("time", "x"), chunks=(1, 2), attrs=attrs)
+    run.append({"time": [0, 6, 12], "sst": np.full((3, 2), 2)})
+    return top
+
+
+def replace_x(store, run):
+    store.delete(run["x"].name)
+    run.create_array("x", 2, "f4", dims="x")[:] = [7, 8]
+
+
+def rerun_next_day(store, run):
+    run.unpublish(0)
+    run["time"].attrs["units"] = "hours since 2027-01-06"
+    run.append({"time": [0, 6, 12], "sst": np.full((3, 2), 4)})
+
+
+CHANGES = {
+    "times": lambda _, run: run["time"].__setitem__(..., [6, 12, 18]),
+    "places": lambda _, run: run["x"].__setitem__(..., [30, 31]),
+    "latitudes": lambda _, run: run["lat"].__setitem__(0, 40),
+    "scalar": lambda _, run: run["height"].__setitem__(..., 10),
+    "projection": lambda _, run: run["crs"].attrs.update(false_easting=5),
+    "calendar": lambda _, run: run["time"].attrs.update(calendar="360_day"),
+    "packing": lambda _, run: run["sst"].attrs.update(scale_factor=0.1),
+    "offset": lambda _, run: run["sst"].attrs.update(add_offset=273.0),
+    "units": lambda _, run: run["sst"].attrs.update(units="degC"),
+    "replaced": replace_x,
+    "rerun": rerun_next_day,
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_cells_that_have_come_to_mean_something_else_are_refused(store, forecast, opening, change):
+    data, run = opening(forecast), forecast["2027-01-05"]
+    assert (data.sst == 1).all()
+    CHANGES[change](store, run)
+    for read in (data.sst.compute, data.compute, data.sst.upwell.mean):
+        with pytest.raises(upwell.Dropped, match="open it again"):
+            read().compute()
+    assert opening(forecast).sst.notnull().all()
+
+
+def test_changes_that_leave_the_meaning_alone_refuse_nothing(forecast, opening):
+    data, run = opening(forecast), forecast["2027-01-05"]
+    for label in ("time", "x", "lat", "height"):
+        run[label][...] = run[label][...]
+    run["sst"].attrs["comment"] = run["x"].attrs["units"] = "m"
+    run.append({"time": 18, "sst": [2, 2]})
+    run["sst"][:] = 8
+    assert data.sst.values.ravel().tolist() == [4] * 6
+
+
+def test_only_the_cells_whose_labels_changed_are_refused(store, forecast, opening, name):
+    data = opening(forecast)
+    store.rename(f"{name}/2027-01-05", f"{name}/attic")
+    forecast["attic/x"][1] = 9
+    assert (data.sst.isel(x=0) == 1).all()
+    with pytest.raises(upwell.Dropped):
+        data.sst.isel(x=-1).compute()
+    forecast["attic/x"][1] = 1
+    assert (data.sst == 1).all()
+
+
+def test_a_label_that_is_too_large_to_keep_is_guarded(forecast, monkeypatch):
+    monkeypatch.setattr(opened_labels, "MAX_OTHER_LABEL_CELLS", 1)
+    data, run = OPENINGS["dataset"](forecast), forecast["2027-01-05"]
+    run.unpublish(2)
+    run["height"][...] = 2
+    assert (data.sst == 1).all()
+    run["lat"][0] = 0
+    with pytest.raises(upwell.Dropped, match="lat"):
+        data.sst.compute()
+
+
+@pytest.mark.parametrize("kind", ["tree", "best"])
+def test_a_label_in_a_group_above_is_guarded_through_a_revert(store, forecast, name, kind):
+    store.rename(f"{name}/2027-01-05/x", f"{name}/x")
+    forecast["x"][:] = [5, 6]
+    data = OPENINGS[kind](forecast)
+    store.revert(f"{name}/x", store.history(f"{name}/x")[0])
+    with pytest.raises(upwell.Dropped, match="/x'"):
+        data.sst.compute()
+
+
+def test_cells_that_were_fetched_ahead_are_refused_too(forecast):
+    samples = OPENINGS["dataset"](forecast).sst.upwell.stream([{"time": 1}] * 40)
+    assert all((next(samples) == 1).all() for _ in range(20))
+    forecast["2027-01-05/x"][:] = [3, 4]
+    with pytest.raises(upwell.Dropped):
+        next(samples)
+
+
+def test_a_revert_between_the_cells_and_their_labels_is_noticed(store, forecast, monkeypatch):
+    data, run, read = OPENINGS["dataset"](forecast), forecast["2027-01-05"], cells.LazyCells._read
+    run.unpublish(2)
+    before = store.history(run.name)[0]
+    run.append({"time": 9, "sst": [18, 18]})
+
+    def overtaken(self, key):
+        monkeypatch.undo()
+        found = read(self, key)
+        store.revert(run.name, before)
+        return found
+
+    monkeypatch.setattr(cells.LazyCells, "_read", overtaken)
+    assert data.sst.variable[2].values.tolist() == [1, 1]
+
+
+def test_a_read_ends_though_its_labels_are_written_again_and_again(forecast, opening, monkeypatch):
+    data, x, holds = opening(forecast), forecast["2027-01-05/x"], _guarding.Guard.holds
+
+    def overtaken(*arguments):
+        verdict = holds(*arguments)
+        x[:] = [0, 1]
+        return verdict
+
+    x[:] = [0, 1]
+    monkeypatch.setattr(_guarding.Guard, "holds", overtaken)
+    assert data.sst.values.ravel().tolist() == [1] * 6
