@@ -25,14 +25,22 @@ Result<Reduced> Array::Reduce(const Box& box, const Reduction& reduction,
                               ReadOptions options) const {
   // The first I/O thread renews snapshots, and a large reduction takes one.
   UPWELL_TRY(state_->cluster->pool->Io(0));
-  Result<Reduction> rule = reduction;
-  if (reduction.decode) {
-    UPWELL_LET(newest, Refresh());  // A writer may just have set the attributes.
-    rule = WithCoding(reduction, newest->spec);
-    UPWELL_TRY(rule);
-  }
-  return state_->cluster->Run(upwell::Reduce, *state_->reader, box, *rule,
-                              Version{options.shape_version});
+  const auto reduce = [&](const Reduction& rule) {
+    return state_->cluster->Run(upwell::Reduce, *state_->reader, box, rule,
+                                Version{options.shape_version});
+  };
+  if (!reduction.decode) return reduce(reduction);
+  UPWELL_LET(before, Refresh());
+  UPWELL_LET(rule, WithCoding(reduction, before->spec));
+  UPWELL_LET(reduced, reduce(rule));
+  if (state_->reader->snapshot()) return reduced;
+  UPWELL_LET(after, Refresh());
+  if (after->spec.attributes == before->spec.attributes) return reduced;
+  // The cells may be of either side of that edit.
+  const Cluster cluster(state_->cluster);
+  UPWELL_LET(snapshot, cluster.TakeSnapshot(after->id));
+  UPWELL_LET(frozen, cluster.OpenArray(after->id, &snapshot));
+  return frozen.Reduce(box, reduction, options);
 }
 
 }  // namespace upwell

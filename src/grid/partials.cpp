@@ -185,7 +185,8 @@ void FoldAs(const Folder::Rule& rule, const Box& part, const Dense<const std::by
           std::fill_n(strip.weights.begin(), strip.count,
                       rule.weighted ? weights.values[starts[2]] : 1);
         } else {
-          std::copy_n(weights.values + starts[2] + done, strip.count, strip.weights.begin());
+          for (std::int64_t i = 0; i < strip.count; ++i)
+            strip.weights[i] = weights.values[starts[2] + (done + i) * weight_stride];
         }
         decoder.Decode(cells.values + (starts[0] + done * cell_stride) * sizeof(Cell), cell_stride,
                        strip);

@@ -77,31 +77,38 @@ std::vector<Box> SmallPartsOf(const Box& box, std::int64_t cell_bytes) {
   return parts;
 }
 
+// Adds up, in order, the partials that `fold(i, into)` gives for each of the parts of `whole`.
+void FoldParts(const Folder& folder, const Box& whole, std::span<const Box> parts, std::byte* out,
+               const auto& fold) {
+  if (parts.size() == 1) return fold(0, out);
+  Bytes partials = Bytes::Allocate(folder.PartialBytes(whole));
+  std::fill_n(out, partials.size(), std::byte{});
+  for (std::int64_t i = 0; i < std::ssize(parts); ++i) {
+    fold(i, partials.mutable_data());
+    folder.Merge({parts[i], partials.data()}, {whole, out});
+  }
+}
+
+// A client merges whole chunks, so this does too. The order of the additions then depends neither on
+// the partition nor on the images' form.
 void FoldBlock(const Layout& layout, const Folder& folder, const Box& block, const double* weights,
                std::span<const ChunkCells> images, std::span<std::byte> out) {
   const Cuts cuts(layout, block);
-  Bytes partials;
-  for (std::int64_t i = 0; i < cuts.size(); ++i) {
-    const Cut cut = cuts[i];
-    const std::vector<Box> parts =
-        images[i].is_plain() ? std::vector{cut.box} : SmallPartsOf(cut.box, layout.cell_bytes());
-    const bool merges = cuts.size() > 1 || parts.size() > 1;
-    if (merges && i == 0) {
-      partials = Bytes::Allocate(out.size());
-      std::ranges::fill(out, std::byte{});
-    }
-    for (const Box& part : parts) {
-      Dense<const std::byte> cells{layout.BoxOf(cut.chunk), images[i].bytes().data()};
+  std::vector<Box> boxes(cuts.size());
+  for (std::int64_t i = 0; i < cuts.size(); ++i) boxes[i] = cuts[i].box;
+  FoldParts(folder, block, boxes, out.data(), [&](std::int64_t i, std::byte* of_chunk) {
+    const std::vector<Box> parts = SmallPartsOf(boxes[i], layout.cell_bytes());
+    FoldParts(folder, boxes[i], parts, of_chunk, [&](std::int64_t k, std::byte* of_part) {
+      Dense<const std::byte> cells{layout.BoxOf(cuts[i].chunk), images[i].bytes().data()};
       Bytes plain;
       if (!images[i].is_plain()) {
-        plain = Bytes::Allocate(part.cell_count() * layout.cell_bytes());
-        images[i].CopyTo(layout, part, cells.box, part, plain.mutable_data());
-        cells = {part, plain.data()};
+        plain = Bytes::Allocate(parts[k].cell_count() * layout.cell_bytes());
+        images[i].CopyTo(layout, parts[k], cells.box, parts[k], plain.mutable_data());
+        cells = {parts[k], plain.data()};
       }
-      folder.Fold(part, cells, {block, weights}, merges ? partials.mutable_data() : out.data());
-      if (merges) folder.Merge({part, partials.data()}, {block, out.data()});
-    }
-  }
+      folder.Fold(parts[k], cells, {block, weights}, of_part);
+    });
+  });
 }
 
 }  // namespace

@@ -1,0 +1,85 @@
+"""A reduction takes each cell's own weight, label and packing, all of one version."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import upwell
+
+
+def seen_during(change, read):
+    with ThreadPoolExecutor() as pool:
+        change(0)
+        changing, seen = pool.submit(lambda: [change(turn) for turn in range(150)]), set()
+        while not changing.done():
+            seen.add(round(float(read()), 6))
+        changing.result()
+    return seen
+
+
+@pytest.mark.parametrize("steps_per_chunk", [1, 5])
+def test_weights_stay_with_their_cells_if_time_is_last(store, name, steps_per_chunk):
+    cells, weights = np.random.default_rng(1).random((2, 40, 6))
+    layout = {"chunks": (5, steps_per_chunk), "partition": ["station"]}
+    array = store.create_array(name, cells.shape, "f8", dims=("station", "time"), **layout)
+    array[:] = cells
+    got = array.reduce("sum", "time", weights=weights)
+    np.testing.assert_allclose(got, (cells * weights).sum(axis=1))
+
+
+def test_large_packed_chunks_give_the_same_bits_in_any_partition(store, name):
+    cells = np.random.default_rng(1).normal(285, 0.1, (8, 1000, 1000)).astype("f4")
+    area, results = np.cos(np.linspace(-1.5, 1.5, 1000))[:, None], []
+    for dim in ("y", "time"):
+        layout = {"dims": ("time", "y", "x"), "partition": [dim]}
+        array = store.create_array(f"{name}/{dim}-cut", cells.shape, "f4", **layout)
+        array[:] = cells
+        asked = [(how, np.s_[:stop]) for how in ("sum", "std") for stop in range(2, 9)]
+        results.append([array.reduce(how, index=index, weights=area) for how, index in asked])
+    assert results[0] == results[1]
+
+
+def test_cells_are_unpacked_by_the_attributes_of_their_version(store, name):
+    array = store.create_array(name, (64, 2), "i2", chunks=(4, 2))
+
+    def recode(turn):
+        with store.transaction() as change:
+            change.set_attrs(array, {"add_offset": turn})
+            change.write(array, ..., 10 - turn)
+
+    assert seen_during(recode, lambda: array.reduce("mean")) == {10}
+
+
+def test_weights_go_by_the_labels_of_the_cells_version(store, name):
+    degrees = np.array([-60.0, 0, 60])
+    arrays = [store.create_array(f"{name}/{one}", 3, "f8", dims="lat") for one in ("v", "lat")]
+
+    def turn_round(turn):
+        with store.transaction() as change:
+            for array in arrays:
+                change.write(array, ..., degrees[:: (-1) ** turn])
+
+    north = xr.DataArray([0, 0, 1], {"lat": degrees})
+    assert seen_during(turn_round, lambda: arrays[0].reduce("mean", weights=north)) == {60}
+
+
+def test_stored_weights_are_of_that_version_by_any_address(store, name):
+    cells, weights = (store.create_array(f"{name}/{one}", 4, "f8", dims="x") for one in "vw")
+    same = upwell.connect(store.address.split(",")[-1])[weights.name]
+
+    def rescale(turn):
+        with store.transaction() as change:
+            change.write(cells, ..., turn + 1)
+            change.write(weights, ..., 1 / (turn + 1))
+
+    assert seen_during(rescale, lambda: cells.reduce("sum", weights=same)) == {4}
+
+
+def test_arrays_at_the_top_level_lend_each_other_no_labels(store, name):
+    dim = f"{name}-lat"
+    store.create_array(dim, 2, "f8", dims=dim)[:] = [20, 10]
+    array = store.create_array(name, 2, "f8", dims=dim)
+    array[:] = [1, 2]
+    assert array.reduce("sum", weights=xr.DataArray([1, 0], {dim: [10.0, 20.0]})) == 1
