@@ -157,9 +157,12 @@ class Array:
         or the selection's last ones, unless they name their own. It sees one version, of stored
         weights too.
         """
-        if hasattr(weights, "dims"):
-            weights = _weighing.matched(self, weights)
+        if not hasattr(weights, "dims"):
+            return self._reduce(statistic, over, index, weights)
+        with _weighing.with_their_labels(self, weights) as (array, named):
+            return array._reduce(statistic, over, index, named)
 
+    def _reduce(self, statistic: str, over: Any, index: Any, weights: Any) -> Any:
         def reduce(array: Array) -> Any:
             return _weighing.reduce(
                 array._session, array._native, statistic, over, index, weights, {}

@@ -30,11 +30,17 @@ def _coordinate(session: Session, info: _native.ArrayInfo, dim: str) -> _native.
     return _native.find_coordinate(session.client, ref, dim, session.snapshot)
 
 
+def coordinate_of(array: Any, dim: str) -> _native.Array | None:
+    """Arrays at the top level are unrelated."""
+    info = array._native.info()
+    return _coordinate(array._session, info, dim) if "/" in info.spec.name else None
+
+
 def labels_of(array: Any, dim: str) -> Any:
     """Those of a handle's dimension, or None."""
     import xarray as xr  # It takes over a second to load.
 
-    if (coordinate := _coordinate(array._session, array._native.info(), dim)) is None:
+    if (coordinate := coordinate_of(array, dim)) is None:
         return None
     return xr.open_dataset(type(array)(array._session, coordinate), engine="upwell").indexes[dim]
 

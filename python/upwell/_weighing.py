@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from upwell import _native, _reducing
-from upwell._labels import labels_of
+from upwell._labels import coordinate_of, labels_of
 from upwell._session import Session
 from upwell._steps import kept_runs
 from upwell.errors import NotFound, OutcomeUnknown, PermissionDenied, Unavailable
@@ -55,19 +55,26 @@ def _frozen_together(
             raise Unavailable(f"{infos[0].spec.name!r} keeps being renamed; try again")
 
 
+def _share_versions(one: Session, other: Session) -> bool:
+    """A handle to a snapshot has chosen its version, and two clusters have none in common."""
+    if one.snapshot or other.snapshot:
+        return False
+    if one.endpoint.address == other.endpoint.address:
+        return True
+    if one.endpoint.viewer or other.endpoint.viewer:
+        return False
+    here, there = _native.log_place(one.client), _native.log_place(other.client)
+    return (here.cluster, here.life) == (there.cluster, there.life)
+
+
 @contextlib.contextmanager
 def _at_one_version(
-    session: Session, cells: _native.Array, weights: StoredWeights
-) -> Iterator[Sequence[_native.Array]]:
-    """A handle to a snapshot has chosen its version, and two clusters have none in common."""
-    arrays, other = (cells, weights.array), weights.session
-    if session.snapshot or other.snapshot or session.endpoint.address != other.endpoint.address:
-        yield arrays
-        return
+    session: Session, arrays: Sequence[_native.Array]
+) -> Iterator[tuple[Session, list[_native.Array]]]:
     frozen, opened = _frozen_together(session, arrays)
     is_silent = False
     try:
-        yield opened
+        yield frozen, opened
     except Unavailable:
         is_silent = True  # To release it would take another timeout.
         raise
@@ -116,27 +123,56 @@ def reduce(
     """As `_reducing.reduce`, but `weights` may be `StoredWeights`."""
     if not isinstance(weights, StoredWeights):
         return _reducing.reduce(array, statistic, over, index, weights, coding)
-    with _at_one_version(session, array, weights) as (cells, stored):
+    with contextlib.ExitStack() as stack:
+        cells, stored = array, weights.array
+        if _share_versions(session, weights.session):
+            _, (cells, stored) = stack.enter_context(_at_one_version(session, [cells, stored]))
         named = _kept_weights(stored, weights)
         return _reducing.reduce(cells, statistic, over, index, named, coding)
 
 
-def matched(array: Any, weights: Any) -> Any:
+@contextlib.contextmanager
+def with_their_labels(array: Any, weights: Any) -> Iterator[tuple[Any, Any]]:
+    """The handle and its weights, of one version with the labels that match them."""
+    session, kind = array._session, type(array)
+    is_handle = isinstance(weights, kind)
+    by_label = getattr(weights, "indexes", {})
+    if is_handle and posixpath.dirname(weights.name) != posixpath.dirname(array.name):
+        by_label = weights.dims
+    named = _named(array, weights)
+    is_stored = isinstance(named, StoredWeights) and _share_versions(session, named.session)
+    owners = [array, weights] if is_handle and is_stored else [array]
+    found = (coordinate_of(owner, dim) for owner in owners for dim in by_label)
+    if session.snapshot or not (coordinates := [one for one in found if one is not None]):
+        yield array, _matched(array, weights, named)
+        return
+    arrays = [array._native, *([named.array] if is_stored else []), *coordinates]
+    with _at_one_version(session, arrays) as (frozen, opened):
+        array = kind(frozen, opened[0])
+        if is_stored:
+            named = replace(named, session=frozen, array=opened[1])
+            weights = kind(frozen, opened[1]) if is_handle else weights
+        yield array, _matched(array, weights, named)
+
+
+def _named(array: Any, weights: Any) -> Any:
+    if isinstance(weights, type(array)):
+        return StoredWeights(weights._session, weights._native, weights.dims)
+    if hasattr(weights, "upwell"):
+        return weights.upwell._as_weights(weights.dims)
+    return _reducing.NamedWeights(weights.values, weights.dims)
+
+
+def _matched(array: Any, weights: Any, named: Any) -> Any:
     """Weights that name their dimensions, with each tied to the cell of `array` that it is for: by
     its label if both have labels, and by its index if it is a handle of the array's length."""
     labels, places = dict(getattr(weights, "indexes", {})), dict[str, Any]()
-    named: Any
     if isinstance(weights, type(array)):
-        named = StoredWeights(weights._session, weights._native, weights.dims)
         sizes = dict(zip(array.dims, array.shape, strict=True))
         for dim, length in zip(weights.dims, weights.shape, strict=True):
             places |= {dim: np.arange(length)} if sizes.get(dim) == length else {}
         if posixpath.dirname(weights.name) != posixpath.dirname(array.name):
             labels = {dim: labels_of(weights, dim) for dim in weights.dims}
-    elif hasattr(weights, "upwell"):
-        named = weights.upwell._as_weights(weights.dims)
-    else:
-        named = _reducing.NamedWeights(weights.values, weights.dims)
     for dim in weights.dims:
         if (theirs := labels.get(dim)) is not None and (ours := labels_of(array, dim)) is not None:
             places[dim] = np.arange(len(ours)) if ours.equals(theirs) else theirs.get_indexer(ours)

@@ -89,8 +89,8 @@ void FoldParts(const Folder& folder, const Box& whole, std::span<const Box> part
   }
 }
 
-// A client merges whole chunks, so this does too. The order of the additions then depends neither on
-// the partition nor on the images' form.
+// A client merges whole chunks, so this does too. The order of the additions then depends neither
+// on the partition nor on the images' form.
 void FoldBlock(const Layout& layout, const Folder& folder, const Box& block, const double* weights,
                std::span<const ChunkCells> images, std::span<std::byte> out) {
   const Cuts cuts(layout, block);
