@@ -1,4 +1,4 @@
-# Partly open: a writer that overwrites and drops steps fails behind a slow archive
+# A writer that overwrote and dropped steps failed behind a slow archive
 
 **Found** by a tester, which was a model (`overwrites-with-drops-time-out-behind-slow-archive`).
 
@@ -11,8 +11,7 @@ Such chunks can span a whole backlog, and no room comes free until all of it is 
 
 **Fix.** A piece that covers its chunk builds on nothing, so a slice may now end before one. The tester's script, which writes whole chunks, passes.
 
-**Still open.** A writer of parts of chunks fails as before. Ending a slice before such a piece would remove a guard against wrong cells, the one that
-`slice-dropped-chunk` tests. A fix would have to upload dropped chunks too, and free them with a later root. That was not tried.
+**A second fix, for parts of chunks.** We had thought that dropped chunks would have to be uploaded too. But the guard can stand where the harm is: `Recipe::Choose` refuses to lay pieces over a root that
+no reader of the newest checkpoint has kept the chunk in. So a slice may end anywhere, and `slice-dropped-chunk` removes that guard instead.
 
-**Tests.** `BulkLoadOfOneShard.ThatOverwritesARingAndDropsStepsSlowsWithoutStopping`. And `tests/known_bugs/disks/overwrites_with_drops_time_out_behind_a_slow_archive.py`,
-which now writes parts of chunks, is expected to fail.
+**Tests.** `BulkLoadOfOneShard.ThatOverwritesARingAndDropsStepsSlowsWithoutStopping` and `ThatOverwritesPartsOfChunksAndDropsStepsSlowsWithoutStopping`.

@@ -16,4 +16,7 @@ deleted array, and every later one has all the writes that wait. To pass from on
 8 + 72 + 40 MiB, on a file system of 112 MiB. Refusing writes for which the archive has no room would prevent the state, but writes must collect on the
 disks while the archive is full. What remains is to keep the log's records in the archive and teach `recover` to replay them from the journals. That has not been tried.
 
+**In 0.6.0,** [history, and all that was written and deleted since the recovery point, is freed](freeing-a-full-archive.md) however much waits, also under a quota. What stays open is an array that the point itself has.
+A flush then fails, and names the ways on.
+
 **Test.** `tests/known_bugs/disks/full_archive_is_not_freed_behind_a_backlog.py`, expected to fail.

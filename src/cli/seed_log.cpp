@@ -43,6 +43,7 @@ Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
     }
     UPWELL_CO_TRY(Blame("--from", copied));
   }
+  UPWELL_CO_TRY(co_await CheckIsNoBackup(*stores.archive));
   co_return co_await RecoverLog(runtime, *stores.log, *stores.archive, if_damaged, nodes);
 }
 

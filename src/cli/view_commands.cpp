@@ -14,6 +14,7 @@
 #include "client/cluster/retry.h"
 #include "host/credentials.h"
 #include "host/paths.h"
+#include "host/services/open_archive.h"
 #include "node/archive/markers.h"
 #include "recovery/archive_view.h"
 #include "recovery/backup.h"
@@ -72,8 +73,11 @@ Task<Status> ServeView(HostRuntime& runtime, const Arguments& arguments,
   View view{
       first.second + "," + second.second, options.token, opened.moment,
       fmt::format("{:016x}", point.found.cluster_id() ^ point.found.life() ^ point.last_checksum)};
+  // Nodes try again by themselves, and must see an object fail in order to use its parity.
+  UPWELL_CO_LET(store, OpenArchive(runtime, arguments.at("archive"), 0, 0ns, /*patience=*/0ns));
+  const std::unique_ptr<Archive> archive = AsOf(std::move(store), opened.moment.taken_at);
   on_open(std::move(view));
-  co_return co_await ServeArchive(runtime, *opened.archive, *sources, std::move(point), options);
+  co_return co_await ServeArchive(runtime, *archive, *sources, std::move(point), options);
 }
 
 // Serves on a thread of its own, for as long as `use` takes.

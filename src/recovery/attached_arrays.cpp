@@ -72,10 +72,9 @@ Task<Status> CopyManifests(Runtime& runtime, Archive& source, Archive& destinati
   UPWELL_CO_LET(originals, co_await SizesIn(source, kManifestFolder));
   UPWELL_CO_LET(copies, co_await SizesIn(destination, kManifestFolder));
   for (const auto& [name, size_bytes] : originals) {
-    if (!HoldsChecksums(name) || TwinOfManifest(name) < name ||
-        !attached.contains(*ArrayOfManifest(name)))
-      continue;
-    objects->push_back(name);
+    if (!HoldsChecksums(name) || !attached.contains(*ArrayOfManifest(name))) continue;
+    if (name < TwinOfManifest(name) || !originals.contains(TwinOfManifest(name)))
+      objects->push_back(name);
     if (copies.contains(name) && copies.at(name) < size_bytes) copies.erase(name);
   }
   const auto copy = [&](const std::string& name) -> Task<Status> {

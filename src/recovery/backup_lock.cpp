@@ -44,6 +44,14 @@ Task<Status> BackupLock::Acquire(std::function<void()> on_wait) {
     if (rivals.empty()) break;
     UPWELL_CO_TRY(co_await destination_.Remove(name_));
   }
+  // Some servers tidy a key's path, but not a listing's prefix. Any place would then look unused.
+  UPWELL_CO_LET(own, co_await ListLocks(/*own=*/true));
+  if (own.empty()) {
+    std::ignore = co_await destination_.Remove(name_);
+    co_return Error(Code::kInvalidArgument,
+                    "the destination does not list what is stored there; if its address has "
+                    "\"//\", \"/./\" or \"/../\", write it without");
+  }
   beating_.Spawn(Beat());
   co_return Status();
 }

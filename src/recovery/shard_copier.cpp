@@ -114,6 +114,17 @@ Task<Status> ShardCopier::RemoveDamagedParity(ShardId shard, const ObjectSizes& 
     const Status checked =
         (co_await CheckParity(destination_index_.pages(), shard, *set, nullptr)).status();
     const bool damaged = IsLoss(checked.code()) || checked.code() == Code::kIoError;
+    // It may only be out of reach, so it stays until a later generation has replaced it.
+    if (checked.code() == Code::kUnavailable) {
+      std::vector<StoredPack> packs;
+      for (const auto& [other, bytes] : copies) {
+        const std::optional<ObjectId> pack = ParseObjectName(shard, other);
+        if (pack && set->Has(*pack)) packs.push_back({*pack, bytes});
+      }
+      UPWELL_CO_TRY(
+          co_await StoreSet(destination_index_.pages(), shard, packs, set->generation + 1));
+      continue;
+    }
     if (!damaged) UPWELL_CO_TRY(checked);
     if (damaged) UPWELL_CO_TRY(co_await destination_.Remove(name));
   }
@@ -151,7 +162,18 @@ Task<Status> ShardCopier::CopyObject(ShardId shard, ObjectId object,
 
   const Semaphore::Permit permit =
       co_await memory_.Acquire((copies.contains(name) ? 3 : 2) * size_bytes);
-  UPWELL_CO_LET(copy, co_await Read(destination_, name, copies, blocks));
+  Result<Contents> read = co_await Read(destination_, name, copies, blocks);
+  // A gateway reports a lost object just as it does an outage. An earlier moment may need any of
+  // its bytes, so only a whole pack replaces it, or pages, which have a twin.
+  if (read.code() == Code::kUnavailable && !blocks.empty()) {
+    UPWELL_CO_LET(original, co_await ReadOriginal(shard, name, originals, blocks));
+    if (original.sound &&
+        (blocks.front().twin.size_bytes > 0 || IsWholePack(object, original.bytes))) {
+      UPWELL_CO_TRY(co_await Store(name, original.bytes));
+      read = original;
+    }
+  }
+  UPWELL_CO_LET(copy, std::move(read));
   bool sound = copy.sound;
   if (!sound || blocks.empty()) {
     UPWELL_CO_LET(original, co_await ReadOriginal(shard, name, originals, blocks));

@@ -171,8 +171,7 @@ def test_a_backup_restored_twice_shares_no_cached_block(cluster):
     for life in (111, 222):
         lose_etcd(cluster)
         shutil.rmtree(cluster.dir / "archive")
-        shutil.copytree(cluster.dir / "backup", cluster.dir / "archive")
-        upwell("recover", "--dir", cluster.dir)
+        upwell("recover", "--dir", cluster.dir, "--from", cluster.dir / "backup")
         cluster.up()
         db = cluster.connect()
         assert cluster.status()["totals"]["disk_read_bytes"] == 0
@@ -221,14 +220,19 @@ def test_a_backup_under_load_restores_one_moment(destination, make_cluster):
     lose_etcd(cluster)
     for path in [cluster.dir / "archive", *cluster.dir.glob("node-*")]:
         shutil.rmtree(path)
+    settings = (cluster.dir / "upwell.toml").read_text()
     point_at(cluster, destination)
-    upwell("recover", "--dir", cluster.dir)
+    assert "holds a backup" in upwell("recover", "--dir", cluster.dir, check=False).stderr
+    (cluster.dir / "upwell.toml").write_text(settings)
+    point_at(cluster, f"{destination}-restored")
+    upwell("recover", "--dir", cluster.dir, "--from", destination)
     cluster.up()
     (step,) = np.unique(cluster.connect()["a"][:] - base)
     assert acknowledged <= step <= written[-1]
     cluster.connect()["a"][0] = 1
     cluster.run("flush")
-    assert cluster.run("backup", destination, check=False).returncode != 0
+    for refused in destination, f"{destination}-restored":
+        assert cluster.run("backup", refused, check=False).returncode != 0
 
 
 def test_recover_fails_on_a_copy_with_holes_unless_told_to_go_on(cluster):

@@ -374,6 +374,28 @@ def test_a_large_source_gets_checksums_that_last(make_cluster, folder, kind, how
         db["d/v"][1]
 
 
+def test_the_checksums_of_an_undone_append_do_not_judge_the_next(make_cluster, folder, tmp_path):
+    def append(name, days, value):
+        with netCDF4.Dataset(folder / name, "w") as file:
+            dims = [file.createDimension("time", len(days)), file.createDimension("x", 2**20)]
+            file.createVariable("time", "f8", dims[:1])[:] = days
+            file["time"].units = "days since 2000-01-01"
+            file.createVariable("v", "f4", dims, chunksizes=(1, 2**20))[0] = value
+        return attach(cluster.connect(), folder / name, "d", append=True)["v"]
+
+    cluster = make_cluster(sources=folder)
+    append("first.nc", range(1), 1)
+    report = cluster.run("backup", tmp_path / "backup").stdout
+    append("wrong.nc", range(1, 1280), 2)
+    cluster.run("backup", tmp_path / "backup")
+    cluster.down()
+    shutil.rmtree(cluster.dir / "archive")
+    source = ["--from", tmp_path / "backup", "--at", report.split("version ")[1].split(":")[0]]
+    command("recover", "--dir", cluster.dir, "--discard-etcd", *source)
+    cluster.up()
+    assert append("right.nc", range(1, 1280), 3)[1, 0] == 3
+
+
 @pytest.mark.parametrize("kind", ["zarr", "netcdf"])
 def test_a_large_file_that_is_rewritten_under_its_old_time_gives_an_error(db, folder, kind):
     file = too_large_to_checksum(folder / "in", kind)
@@ -740,8 +762,7 @@ def test_a_restored_backup_reads_the_sources_again(make_cluster, folder, tmp_pat
     cluster.down()
     for path in [cluster.dir / "archive", *cluster.dir.glob("node-*"), *cluster.dir.glob("etcd-*")]:
         shutil.rmtree(path)
-    (tmp_path / "backup").rename(cluster.dir / "archive")
-    command("recover", "--dir", cluster.dir)
+    command("recover", "--dir", cluster.dir, "--from", tmp_path / "backup")
     cluster.up()
     np.testing.assert_array_equal(cluster.connect()["d/v"][:], want)
 

@@ -1,10 +1,13 @@
 """One damaged object in the archive loses nothing, and a cache never asks the archive to evict."""
 
+import os
 import signal
 from subprocess import TimeoutExpired
+from unittest import mock
 
 import numpy as np
 import pytest
+from buckets import Endpoint
 from harness import upwell as command
 from harness import wait_until
 from test_open_archive import files
@@ -132,3 +135,13 @@ def test_full_caches_take_over_from_a_node_that_stops_while_the_archive_is_away(
             assert np.array_equal(array[step], cells(step))
     finally:
         (cluster.dir / "away").rename(cluster.dir / "archive")
+
+
+@mock.patch.dict(os.environ)
+def test_a_backup_on_s3_is_read_past_a_pack_that_keeps_giving_errors(make_cluster):
+    with Endpoint() as s3:
+        store(make_cluster).run("backup", s3.location)
+        packs = [key for key in s3.objects if not key.endswith(".parity")]
+        s3.unreadable.add(max(packs, key=lambda key: len(s3.objects[key])))
+        assert np.array_equal(upwell.open_archive(s3.location)["a"][:], CELLS)
+        s3.shutdown()

@@ -162,10 +162,11 @@ def test_a_token_revoked_after_the_recovery_point_does_not_work_again(cluster, t
     cluster.run("user", "revoke", "bo")
     lose_etcd(cluster)
     away.rename(marker)
+    words = ["recover", "--dir", cluster.dir]
     if source == "backup":
         shutil.rmtree(cluster.dir / "archive")
-        shutil.copytree(tmp_path / "backup", cluster.dir / "archive")
-    assert "2 user(s) are suspended" in upwell("recover", "--dir", cluster.dir).stdout
+        words += ["--from", tmp_path / "backup"]
+    assert "2 user(s) are suspended" in upwell(*words).stdout
     cluster.up()
 
     def read_as(name):

@@ -22,8 +22,7 @@ def test_old_handles_fail_and_a_new_connection_sees_the_restored_cluster(cluster
     def restore():
         cluster.down()
         shutil.rmtree(cluster.dir / "archive")
-        shutil.copytree(tmp_path / "backup", cluster.dir / "archive")
-        command("recover", "--dir", cluster.dir, "--discard-etcd")
+        command("recover", "--dir", cluster.dir, "--discard-etcd", "--from", tmp_path / "backup")
         cluster.up()
 
     sea = cluster.connect().create_array("sea", (1, 4), "int32", dims=("time", "x"))

@@ -83,8 +83,8 @@ def test_no_address_outlasts_a_restore_though_the_versions_recur(cluster, tmp_pa
             if life:
                 cluster.down()
                 shutil.rmtree(cluster.dir / "archive")
-                shutil.copytree(tmp_path / "backup", cluster.dir / "archive")
-                upwell("recover", "--dir", cluster.dir, "--discard-etcd")
+                source = ["--from", tmp_path / "backup"]
+                upwell("recover", "--dir", cluster.dir, "--discard-etcd", *source)
                 cluster.up()
                 assert server.get("/")[0] in (200, 503)  # It may have to connect again.
             cell = bytes([0x40 + life] * 4)  # The same in either order of bytes.

@@ -111,8 +111,7 @@ def cluster(make_cluster, sources):
     cluster.down()
     for name in ["archive", *NODES, "etcd-1", "etcd-2", "etcd-3"]:
         shutil.rmtree(cluster.dir / name)
-    shutil.move(sources.parent / "archive", cluster.dir)
-    upwell("recover", "--dir", cluster.dir)
+    upwell("recover", "--dir", cluster.dir, "--from", sources.parent / "archive")
     cluster.up()
     return cluster
 

@@ -27,7 +27,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
             status, headers, body = self.listing(self.server.choose(), query["prefix"])
         else:
             status, headers, body = self.act(self.server.choose(), *key, body)
-        if self.command == "PUT" and self.server.falters():
+        fails = self.command == "GET" and self.server.unreadable.intersection(key)
+        if fails or (self.command == "PUT" and self.server.falters()):
             status, headers, body = 500, {}, b"<Error><Code>InternalError</Code></Error>"
         self.send_response(status)
         for name, value in (headers | {"Content-Length": len(body)}).items():
@@ -76,6 +77,7 @@ class Endpoint(http.server.ThreadingHTTPServer):
         self.objects = {}
         self.choose = lambda: self.objects  # The bucket that the next request sees.
         self.falters = lambda: False  # Whether a PUT that took effect is answered with an error.
+        self.unreadable = set()  # Each GET of these keys is answered so.
         threading.Thread(target=self.serve_forever, daemon=True).start()
         os.environ.update(
             AWS_ENDPOINT_URL_S3=f"http://127.0.0.1:{self.server_port}",

@@ -59,8 +59,7 @@ def restore_backup(cluster, load):
     for path in [*cluster.dir.glob("[ne]*-*"), cluster.dir / "archive"]:
         shutil.rmtree(path)
     backup, between = load.backup()
-    backup.rename(cluster.dir / "archive")
-    upwell("recover", "--dir", cluster.dir)
+    upwell("recover", "--dir", cluster.dir, "--from", backup)
     cluster.up()
     load.cluster = cluster.connect(timeout=PATIENCE_S + 1)  # Not the handle that knows later times.
     load.audit(between)

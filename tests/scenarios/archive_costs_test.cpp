@@ -127,6 +127,11 @@ TEST_P(BulkLoad, SlowsWithoutFailingForAnArchiveTwoSecondsAway) {
   EXPECT_LT(Seconds(world_.now() - began), 320 / 0.6);
 }
 
+TEST_P(BulkLoad, SlowsWithoutFailingBeforeTheNodesKnowThatTheArchiveIsDistant) {
+  scenario_.cluster.archive.conditions.latency = {1s, 1s};
+  for (std::int64_t step = 0; step < 240 * kMiB / step_bytes_ && !HasFailure(); ++step) Write(step);
+}
+
 // The backlog takes 90 s.
 TEST_P(BulkLoad, GoesOnAfterAnOutageInWhichItsLastStepsWereDropped) {
   scenario_.cluster.archive.conditions.away = true;

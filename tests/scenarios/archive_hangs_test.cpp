@@ -366,7 +366,6 @@ TEST(FullArchive, IsFreedByDeletingAnArray) {
   ASSERT_TRUE(cold.Await(cold.Write(cold.user, cold.whole_step)).ok());
   cold.world.RunFor(20s);
 
-  cold.KeepNoHistory("bulk");
   ASSERT_TRUE(cold.world.Run(Commit(client, {.edits = {edit::Remove{"bulk"}}})).ok());
   ASSERT_TRUE(cold.FlushesWithin(1min));
   cold.world.RunFor(10s);

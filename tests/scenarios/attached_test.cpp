@@ -222,9 +222,9 @@ TEST_F(Attached, ALostManifestCostsNothingInASnapshotFromBeforeTheFirstFile) {
 }
 
 TEST_F(Attached, ASnapshotKeepsTheManifestsUntilItIsReleased) {
-  scenario.KeepNoHistory("a");
   const auto snapshot = world.Run(TakeSnapshot(client, reader->array_id(), {}, "kept"));
   ASSERT_TRUE(Change({.edits = {edit::Remove{"a"}}}).ok());
+  scenario.EndHistory("a");
   ForgetAll();
   world.RunFor(10s);
   reader = *world.Run(OpenArray(client, "a", *snapshot));

@@ -48,6 +48,11 @@ class Backups : public testing::Test {
     ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.array.Slab(0, 2))).ok());
     world.Run(scenario.testbed.Flush());
   }
+  void RewriteForGood() {
+    Rewrite();
+    scenario.EndHistory();
+    world.Run(scenario.testbed.Flush());
+  }
   static std::string& LargestIn(SimArchive& archive) {
     const auto size = [](const auto& object) {
       return ParseObjectName(object.first) ? object.second.size() : 0;
@@ -129,7 +134,6 @@ TEST_F(Backups, OneThatRestartsKeepOvertakingDoesNotCallTheArchiveDamaged) {
 }
 
 TEST_F(Backups, ARepeatCopiesOnlyWhatIsNewOrDamagedAndDropsWhatIsOld) {
-  scenario.KeepNoHistory();
   const Backup first = *Run();
   EXPECT_EQ(first.copied_bytes, first.size_bytes);
   EXPECT_EQ(Run()->copied_bytes, 0);
@@ -140,7 +144,7 @@ TEST_F(Backups, ARepeatCopiesOnlyWhatIsNewOrDamagedAndDropsWhatIsOld) {
   EXPECT_EQ(Run()->copied_bytes, std::ssize(LargestIn(destination)));
   EXPECT_EQ(destination.objects, sound);
 
-  Rewrite();
+  RewriteForGood();
   const Backup later = *Run({.keep = 1});
   EXPECT_EQ(destination.objects.size(), sound.size());
   EXPECT_GT(later.version, first.version);
@@ -148,11 +152,10 @@ TEST_F(Backups, ARepeatCopiesOnlyWhatIsNewOrDamagedAndDropsWhatIsOld) {
 }
 
 TEST_F(Backups, KeepTheLastMomentsWholeAndFreeTheRest) {
-  scenario.KeepNoHistory();
   std::vector<Version> made{Run()->version};  // It has no stamp, as those of 0.3.0.
   const std::size_t objects_of_one = destination.objects.size();
   for (int day = 1; day <= 5; ++day) {
-    Rewrite();
+    RewriteForGood();
     made.push_back(Run({.keep = 3, .read_unix_s = [day] { return day; }})->version);
     if (made.size() > 3) made.erase(made.begin());
     // A repeat with nothing new must not push a moment out.
@@ -161,9 +164,28 @@ TEST_F(Backups, KeepTheLastMomentsWholeAndFreeTheRest) {
     EXPECT_EQ(SoundMoments(), made);
     EXPECT_EQ(Moments().front().made_unix_s, day);
   }
-  Rewrite();
+  RewriteForGood();
   ASSERT_TRUE(Run({.keep = 1}).ok());
   EXPECT_EQ(destination.objects.size(), objects_of_one);
+}
+
+TEST_F(Backups, LeaveAPlaceAloneThatOnlyLooksEmpty) {
+  struct Unlisted : Archive {
+    explicit Unlisted(Archive& shown) : real(shown) {}
+    Task<Status> Put(std::string name, std::vector<Bytes> parts) override {
+      return real.Put(name, parts);
+    }
+    Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override {
+      return real.Get(name, offset, size);
+    }
+    Task<Result<std::vector<ObjectEntry>>> List(std::string /*folder*/) override {
+      co_return std::vector<ObjectEntry>();
+    }
+    Task<Status> Remove(std::string name) override { return real.Remove(name); }
+    Archive& real;
+  } place(destination);
+  EXPECT_EQ(world.Run(BackUp(scenario.testbed.client, place)).code(), Code::kInvalidArgument);
+  EXPECT_THAT(destination.objects, testing::IsEmpty());
 }
 
 TEST_F(Backups, LoseNoMomentWithAnyOneEmptyObject) {
@@ -247,9 +269,8 @@ TEST_F(Backups, OneWithoutItsLabelIsStillRefusedToAnotherCluster) {
 }
 
 TEST_F(Backups, DamageInTheArchiveFailsItAndLeavesTheLastOneWhole) {
-  scenario.KeepNoHistory();
   const Version first = Run()->version;
-  Rewrite();
+  RewriteForGood();
   world.RunFor(2s);
   SpoilParity();
   LargestIn(scenario.cluster.archive)[20] ^= 1;

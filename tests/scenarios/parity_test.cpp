@@ -319,6 +319,18 @@ TEST(Parity, APackOfABackupThatFailsAsInAnOutageStopsNoRestore) {
   EXPECT_EQ(c.world.Run(Restore(c.client, backup, "ocean", "again")).status().message(), "");
 }
 
+TEST(Parity, AnObjectOfABackupThatFailsAsInAnOutageIsReplacedByTheNextBackup) {
+  ArchivedOnce c;
+  SimArchive backup(c.world);
+  ASSERT_TRUE(c.world.Run(BackUp(c.client, backup)).ok());
+  for (const std::string& name : ObjectsWithBytes(backup)) {
+    if (!name.starts_with("shards/")) continue;
+    backup.failing.insert(name);
+    EXPECT_EQ(c.world.Run(BackUp(c.client, backup)).status().message(), "") << name;
+    EXPECT_FALSE(backup.failing.contains(name) && backup.objects.contains(name)) << name;
+  }
+}
+
 // Two arrays share one set of seven packs, and the archive is full.
 struct SharedSet : ArchivedOnce {
   static constexpr std::int64_t kRow = 512 * kKiB;

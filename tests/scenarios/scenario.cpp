@@ -75,6 +75,11 @@ void Scenario::KeepNoHistory(const std::string& name) {
   UPWELL_CHECK(status.ok(), "{}", status.message());
 }
 
+void Scenario::EndHistory(const std::string& name) {
+  const Status status = world.Run(PurgeHistory(testbed.client, name));
+  UPWELL_CHECK(status.ok(), "{}", status.message());
+}
+
 User& Scenario::AddUser(std::string host, ClientOptions options) {
   User& user = users_.emplace_back(User{world.Start(std::move(host))});
   user.process.Spawn(Live(user, testbed, std::move(options)));

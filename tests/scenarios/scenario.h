@@ -65,6 +65,8 @@ class Scenario {
   void AwaitWhole();
   // For a test of what an overwrite or a delete frees.
   void KeepNoHistory(const std::string& name = Tiles().name);
+  // As happens by itself after a day.
+  void EndHistory(const std::string& name = Tiles().name);
 
   // Those that serve the chunk at this tile, owner first, as the cluster says now.
   std::vector<Machine*> Keepers(std::int64_t row = 0, std::int64_t column = 0);

@@ -85,12 +85,23 @@ std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& c
 void Auditor::OnRecord(const AppliedRecord& applied) {
   const pb::Change& change = applied.record.change();
   const pb::Author& author = change.author();
-  if ((author.user().empty() && applied.deeds.empty()) || !applied.outcome.status.ok()) return;
+  if (!applied.outcome.status.ok()) return;
+  // A record may have been logged just as every node went down, so a restart repeats the lines.
+  const char* again = log_.self() == MemberId{} ? ", replayed at start" : "";
+  if (author.user().empty() && applied.deeds.empty()) {
+    if (change.edits_size() != 1 || !change.edits(0).history().has_forget_through()) return;
+    const pb::HistoryEdit& edit = change.edits(0).history();
+    const bool of_all = edit.name().empty() || log_.state().level < Level::kRelease06;
+    spdlog::warn(
+        "audit: the history of {} up to version {} gave way, since the archive lacks its room "
+        "(version {}{})",
+        of_all ? "all names" : fmt::format("{:?}", edit.name()), edit.forget_through(),
+        Raw(applied.outcome.version), again);
+    return;
+  }
   // A job that closes its own unnamed snapshot is routine, and one line of it is enough.
   const bool routine = change.edits_size() == 1 && change.edits(0).release_snapshot().key() != 0;
   if (routine && !log_.IsCommitter()) return;
-  // A record may have been logged just as every node went down, so a restart repeats the lines.
-  const char* again = log_.self() == MemberId{} ? ", replayed at start" : "";
   const LogState& state = log_.state();
   std::vector<std::string> deeds = AuditedDeeds(change, *state.catalog);
   const std::int64_t second = state.history.now_us / (1s / 1us);

@@ -231,7 +231,10 @@ Task<Result<std::vector<ObjectEntry>>> GuardedArchive::ListToRead(std::string fo
 }
 
 Task<std::optional<std::int64_t>> GuardedArchive::FreeBytes() {
-  if (place_ == 0) co_return co_await store_.FreeBytes();
+  if (place_ == 0) {
+    const std::optional<std::int64_t> free_bytes = co_await store_.FreeBytes();
+    co_return free_bytes && (co_await Look()).ok() ? free_bytes : std::nullopt;
+  }
   const Result<Pinned> pinned = co_await store_.Pin();
   if (!pinned.ok() || pinned->place != place_) co_return std::nullopt;
   co_return co_await pinned->archive->FreeBytes();

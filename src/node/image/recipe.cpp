@@ -36,6 +36,21 @@ bool Keeps(const std::shared_ptr<const ArrayEntry>& array, const ChunkKey& chunk
   return array && !array->IsFreed(chunk);
 }
 
+// Whether the root still has what the pieces build on. It is swept for the newest
+// checkpoint's readers, even if it has yet to reach that checkpoint.
+bool RootKeepsBase(const LogMachine& log, const ChunkKey& chunk,
+                   std::span<const DirtyPiece> pieces) {
+  const auto reads = [&](const Catalog& catalog) {
+    return Keeps(catalog.Find(chunk.array), chunk) ||
+           std::ranges::any_of(catalog.snapshots, [&](const auto& named) {
+             return named.second->version >= pieces.front().version() &&
+                    Keeps(catalog.Find(chunk.array, *named.second), chunk);
+           });
+  };
+  return pieces.back().version() > log.checkpoint().version || reads(*log.checkpoint().catalog) ||
+         Sabotaged("slice-dropped-chunk");
+}
+
 }  // namespace
 
 Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
@@ -68,9 +83,9 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
     return recipe;
   }
 
-  // A chunk that took a write after the root's position had not been dropped by then.
-  const bool has_last_state =
-      !pieces.empty() || (Keeps(present, chunk) && moment.at >= present->reverted_at);
+  const bool has_last_state = pieces.empty()
+                                  ? Keeps(present, chunk) && moment.at >= present->reverted_at
+                                  : RootKeepsBase(log.machine(), chunk, pieces);
   const bool has_moment = moment.pinned && pieces.empty()
                               ? Keeps(catalog.FindSeenAt(chunk.array, moment.at), chunk)
                               : has_last_state;

@@ -101,7 +101,7 @@ Task<> HistoryService::Run(std::function<bool()> writers_wait) {
       records.front().set_checkpoint(true);
       std::ignore = co_await appender_.Propose(std::move(records));
     }
-    const Room room = co_await RoomForHistory();
+    const Room room = Room::kEnough;
     const std::shared_ptr<const Catalog> catalog = log_.state().catalog;
     const auto& moments = catalog->moments();
     const std::int64_t until_us = GaveWayUntilUs(log_.state());

@@ -194,6 +194,10 @@ Answered<ExtendManifestMethod> SourceService::Extend(const pb::ExtendManifestReq
   Result<pb::Manifest> top = request.top();
   Result<std::vector<pb::SourcePart>> parts =
       std::vector(request.parts().begin(), request.parts().end());
+  if (const LogState& state = log_.state();
+      state.level >= Level::kRelease06 && state.found.era() > 0) {
+    for (pb::SourcePart& part : *parts) part.set_life(state.found.life());
+  }
   if (request.renew()) {
     parts = co_await PartsToRenew({array.layout, array.source});
     UPWELL_CO_TRY(parts);

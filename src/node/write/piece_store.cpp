@@ -320,10 +320,8 @@ Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes, std::int64_t 
     last_full_ = Now();
     if (log_.machine().Decided(id)) co_return NoRoom();
     if (Now() >= deadline) {
-      const bool archives = committed_bytes_ >= intent_bytes_ &&
-                            uploaded_at_ > Now() - std::max(half_life_, kLeastHalfLife);
-      co_return archives || WithheldBytes() > 0 ? Status(Code::kTimedOut, NoRoom().message())
-                                                : NoRoom();
+      co_return IsRoomComing() || WithheldBytes() > 0 ? Status(Code::kTimedOut, NoRoom().message())
+                                                      : NoRoom();
     }
     co_await Sleep(kRoomPoll);
   }

@@ -91,8 +91,9 @@ class PieceStore {
   std::int64_t WithheldBytes();
   // How long write-back may take to free more. Half of the room is handed out in that time.
   void SpreadRoomOver(Duration time) { half_life_ = time; }
-  // Write-back has stored more, so room will come, though perhaps only with a root.
-  void NoteUpload() { uploaded_at_ = Now(); }
+  // Write-back works, and should have freed room by then. So writers wait on.
+  void ExpectRoomBy(MonotonicTime time) { room_due_ = time; }
+  bool IsRoomComing() const { return committed_bytes_ >= intent_bytes_ && Now() < room_due_; }
   const Journal& journal() const { return journal_; }
   // These three are `DiskShare`'s.
   std::int64_t capacity_bytes() const { return share_.journal_capacity_bytes(); }
@@ -168,7 +169,7 @@ class PieceStore {
     double withheld_bytes = 0;
   } last_look_;
   Duration half_life_{};
-  MonotonicTime uploaded_at_ = MonotonicTime::min();
+  MonotonicTime room_due_ = MonotonicTime::min();
   MonotonicTime last_checkpoint_ = Now();
   bool release_again_ = false;  // More pieces became done while `releasing_` was on its way.
   Scope releasing_;

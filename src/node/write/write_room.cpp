@@ -73,7 +73,7 @@ Answered<ReserveMethod> WriteRoom::Reserve(const pb::ReserveRequest& request) {
   const std::uint64_t gains = gains_;
   if (!write->room) co_await write->granted.Wait(Now() + kReserveWait);
   if (!write->room) answer.message.set_obstacle(pieces_.NoteFull().message());
-  answer.message.set_moved(gains_ != gains);
+  answer.message.set_moved(gains_ != gains || pieces_.IsRoomComing());
   co_return answer;
 }
 

@@ -34,11 +34,15 @@ std::int64_t ArchiveRoom::FreeingBytes() const {
 
 // Until something has been freed, cells leave more, for the writes that the next point must
 // include.
-Task<Status> ArchiveRoom::CheckReserve(std::int64_t more_bytes) {
+Task<std::optional<std::int64_t>> ArchiveRoom::UsableBytes() {
   const std::optional<std::int64_t> free_bytes = co_await archive_.FreeBytes();
   const bool frees = log_.machine().checkpoint().last_freed > log_.state().recoverable;
-  if (!free_bytes || *free_bytes >= FreeingBytes() + (frees ? 0 : PointBytes()) + more_bytes)
-    co_return Status();
+  if (!free_bytes) co_return std::nullopt;
+  co_return *free_bytes - FreeingBytes() - (frees ? 0 : PointBytes());
+}
+
+Task<Status> ArchiveRoom::CheckReserve(std::int64_t more_bytes) {
+  if ((co_await UsableBytes()).value_or(more_bytes) >= more_bytes) co_return Status();
   co_return Error(Code::kNoSpace,
                   "the archive is full, but for the room that it takes to free more");
 }

@@ -18,6 +18,8 @@ class ArchiveRoom {
 
   // What must be stored before anything can be deleted.
   std::int64_t FreeingBytes() const;
+  // What is free beyond the reserve, if that is known. It may be negative.
+  Task<std::optional<std::int64_t>> UsableBytes();
   // Fails with kNoSpace unless the archive could take that much more, and still free room.
   Task<Status> CheckReserve(std::int64_t more_bytes = 0);
   // Whether it could not take one more pack, as far as this node can tell.

@@ -10,6 +10,8 @@ namespace {
 // A slice's root takes about this many round trips to confirm, while other shards keep the archive
 // busy. So a slice of each shard must be worth as many, but end well before writers give up.
 constexpr int kRoundTripsPerRoot = 8;
+// The first also waits for the first pulse, and the last for the recovery point.
+constexpr int kMostRoundTripsBetweenPacks = 40;
 constexpr int kStaggers = 4;
 constexpr Duration kLeastSliceTime = 2s;
 constexpr Duration kLeastBilledSliceTime = 6s;
@@ -55,10 +57,17 @@ bool Archiver::HasBacklog() const {
   return pieces_.WantsCheckpoint() || options_.limits.most_slice_bytes < kLeastSliceBytes;
 }
 
+void Archiver::NoteHeadway() {
+  if (!trouble().ok()) return;
+  pieces_.ExpectRoomBy(Now() + options_.upkeep_period +
+                       kMostRoundTripsBetweenPacks * archive_.round_trip());
+}
+
 Task<> Archiver::ArchiveShard(ShardId shard) {
   for (bool seen = false; IsDue(shard);) {
     Status status = seen ? Status() : (co_await archive_.Enter()).status();
     pieces_.SpreadRoomOver(kRoundTripsPerRoot * archive_.round_trip());
+    if (status.ok()) NoteHeadway();
     if (status.ok() && IsDue(shard))
       status = co_await ArchiveSlice(shard, ViewsOf(log_.machine().checkpoint()));
     if (!Overtaken(status)) {

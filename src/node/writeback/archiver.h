@@ -21,10 +21,7 @@ class Archiver {
         options_(options),
         archive_(archive),
         pieces_(pieces),
-        window_(archive, pieces, packer.tiers(),
-                [this] {
-                  if (trouble().ok()) pieces_.NoteUpload();
-                }),
+        window_(archive, pieces, packer.tiers(), [this] { NoteHeadway(); }),
         packer_(packer),
         roots_(roots) {}
 
@@ -41,6 +38,7 @@ class Archiver {
  private:
   bool IsDue(ShardId shard) const;
   bool HasBacklog() const;
+  void NoteHeadway();
   Task<> ArchiveShard(ShardId shard);
   Task<Status> ArchiveAhead(ShardId shard);
   Task<Status> ArchiveSlice(ShardId shard, std::vector<ReadableView> views);

@@ -1,6 +1,7 @@
 #include "node/writeback/history_room.h"
 
 #include "log/encoding.h"
+#include "log/moments.h"
 
 namespace upwell {
 namespace {
@@ -45,6 +46,24 @@ Task<> HistoryRoom::Run() {
   }
 }
 
+// Each makes write-back upload the same chunks once more.
+Task<> HistoryRoom::JoinRepeatsWhileWritersWait(const PieceStore& pieces) {
+  for (;;) {
+    co_await Sleep(options_.upkeep_period);
+    const Catalog& catalog = *log_.state().catalog;
+    const Version checkpoint = log_.machine().checkpoint().version;
+    const auto is_a_burden = [&](const auto& entry) {
+      return entry.first.first > checkpoint && RepeatsMomentBefore(catalog, *entry.second);
+    };
+    if (log_.state().closed || pieces.Backpressure().ok() ||
+        std::ranges::none_of(catalog.moments(), is_a_burden))
+      continue;
+    std::vector<pb::Record> records;
+    AddEdit(records).set_thin_after(Raw(checkpoint));
+    std::ignore = co_await appender_.Propose(std::move(records));
+  }
+}
+
 // The writes may compress to anything, so no more than half of the history goes at a time.
 Task<Status> HistoryRoom::GiveWayToWaitingWrites() {
   if (Now() < rests_until_) co_return Status();
@@ -61,13 +80,14 @@ Task<Status> HistoryRoom::GiveWayToWaitingWrites() {
 }
 
 Task<Status> HistoryRoom::LeaveRoomFree() {
-  const std::optional<std::int64_t> free_bytes = co_await roots_.archive().FreeBytes();
+  const std::optional<std::int64_t> free_bytes = co_await roots_.room().UsableBytes();
   if (!free_bytes ||
       ForAllShards(log_, collector_.progress().stored_bytes) <= kMostStoredPerFree * *free_bytes) {
     co_return Status();
   }
   const Version point = log_.state().recoverable;
-  if (Now() < counts_again_at_ || (point == counted_point_ && counted_bytes_ <= *free_bytes))
+  if (Now() < counts_again_at_ ||
+      (point == counted_point_ && counted_bytes_ <= std::max<std::int64_t>(*free_bytes, 0)))
     co_return Status();
   HeldRoom held(log_.state().catalog);
   std::int64_t waiting_bytes = 0;
@@ -78,7 +98,7 @@ Task<Status> HistoryRoom::LeaveRoomFree() {
   counted_point_ = point;
   counted_bytes_ = ForAllShards(log_, held.total_bytes());
   if (counted_bytes_ < kLeastWorthwhileBytes) counted_bytes_ = 0;
-  const std::optional<std::int64_t> still_free = co_await roots_.archive().FreeBytes();
+  const std::optional<std::int64_t> still_free = co_await roots_.room().UsableBytes();
   if (!still_free || counted_bytes_ <= std::max<std::int64_t>(*still_free, 0)) co_return Status();
   co_return co_await Forget(held.Choose(held.total_bytes() / (kMostStoredPerFree + 1)));
 }
@@ -120,13 +140,17 @@ Task<Status> HistoryRoom::Count(HeldRoom& held, bool at_once, std::int64_t& wait
   co_return Error(Code::kOutdated, "history has given way meanwhile");
 }
 
+pb::HistoryEdit& HistoryRoom::AddEdit(std::vector<pb::Record>& records) {
+  pb::Change& change = *records.emplace_back().mutable_change();
+  SetId({runtime_.Random(), runtime_.Random()}, &change);
+  change.set_began(Raw(log_.state().version));
+  return *change.add_edits()->mutable_history();
+}
+
 Task<Status> HistoryRoom::Forget(std::map<std::string, Version> through) {
   std::vector<pb::Record> records;
   for (const auto& [subject, version] : through) {
-    pb::Change& change = *records.emplace_back().mutable_change();
-    SetId({runtime_.Random(), runtime_.Random()}, &change);
-    change.set_began(Raw(log_.state().version));
-    pb::HistoryEdit& edit = *change.add_edits()->mutable_history();
+    pb::HistoryEdit& edit = AddEdit(records);
     edit.set_name(subject);
     edit.set_forget_through(Raw(version));
   }

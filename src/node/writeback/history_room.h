@@ -26,6 +26,7 @@ class HistoryRoom {
 
   void OnRecord(const AppliedRecord& applied);
   Task<> Run();
+  Task<> JoinRepeatsWhileWritersWait(const PieceStore& pieces);
 
  private:
   Task<Status> GiveWayToWaitingWrites();
@@ -33,6 +34,7 @@ class HistoryRoom {
   // With `at_once`, it counts what could be freed with no newer recovery point. That includes the
   // writes that wait, and `waiting_bytes` gets the size of them all, before compression.
   Task<Status> Count(HeldRoom& held, bool at_once, std::int64_t& waiting_bytes);
+  pb::HistoryEdit& AddEdit(std::vector<pb::Record>& records);
   Task<Status> Forget(std::map<std::string, Version> through);
 
   const LogView& log_;

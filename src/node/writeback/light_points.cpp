@@ -1,8 +1,7 @@
 #include "node/writeback/light_points.h"
 
 #include "base/scope.h"
-#include "log/history_edits.h"
-#include "log/moments.h"
+#include "log/moment_book.h"
 #include "node/archive/archive_names.h"
 #include "node/archive/recovery_points.h"
 #include "node/writeback/views.h"
@@ -13,31 +12,47 @@ namespace {
 
 constexpr std::size_t kShardsLightenedAtOnce = 16;
 
-// By subject, the newest of the point's moments that has ended, or has had a name purged.
-std::map<std::string, Version> EndedMoments(const LogState& point, const LogState& later) {
-  std::map<std::string, Version> ended;
+// Null if it has ended.
+const pb::Moment* FormIn(const LogState& later, const SnapshotEntry& moment) {
+  const auto* kept = later.catalog->snapshots.Get(NameOfMoment(moment));
+  return kept != nullptr ? (*kept)->moment.get() : nullptr;
+}
+
+// Those of the point that have ended, or have had a name purged.
+std::vector<MomentPtr> EndedMoments(const LogState& point, const LogState& later) {
+  std::vector<MomentPtr> ended;
   if (later.version <= point.version) return ended;
   for (const auto& [key, moment] : point.catalog->moments()) {
-    const auto* kept = later.catalog->snapshots.Get(NameOfMoment(*moment));
-    if (kept == nullptr || (*kept)->moment->left_out_size() != moment->moment->left_out_size())
-      ended[moment->subject] = moment->version;
+    const pb::Moment* kept = FormIn(later, *moment);
+    if (kept == nullptr || kept->left_out_size() > moment->moment->left_out_size())
+      ended.push_back(moment);
   }
   return ended;
 }
 
-// A history with a gap would answer some times wrongly, so a subject's older moments go too.
-Status ForgetEndedMoments(LogState& point, const LogState& later) {
+void ForgetEndedMoments(LogState& point, const LogState& later) {
   Catalog catalog = *point.catalog;
-  HistoryState history = point.history;
-  for (const auto& [subject, version] : EndedMoments(point, later)) {
-    pb::HistoryEdit edit;
-    edit.set_name(subject);
-    edit.set_forget_through(Raw(version));
-    UPWELL_TRY(EditHistory(point, Rights::ToAdminister(), edit, catalog, history));
+  HistorySettings settings = point.history.settings;
+  const MomentBook book{point, catalog, settings};
+  std::set<std::string> purged;
+  for (const MomentPtr& moment : EndedMoments(point, later)) {
+    const pb::Moment* kept = FormIn(later, *moment);
+    if (point.level < Level::kRelease06) {
+      // It has no other way to say that a time is not covered.
+      book.GiveWay(moment, moment->subject, pb::HistorySetting::ARCHIVE);
+    } else if (kept == nullptr) {
+      book.End(moment);
+    } else {
+      std::vector<std::string> names;
+      std::ranges::set_difference(kept->left_out(), moment->moment->left_out(),
+                                  std::back_inserter(names));
+      book.LeaveOut(moment, names);
+      purged.insert(names.begin(), names.end());
+    }
   }
+  for (const std::string& name : purged) catalog.ForgetUnseen(name);
   point.catalog = std::make_shared<const Catalog>(std::move(catalog));
-  point.history = std::move(history);
-  return {};
+  point.history.settings = std::move(settings);
 }
 
 // Stores only index pages. A shard whose index is lost stays as it is.
@@ -75,7 +90,7 @@ Task<Status> LightenRecoveryPoint(GuardedArchive& archive, PulseKeeper& pulse, A
   const bool alone =
       std::ranges::count_if(points.all(), [first](Version one) { return one >= first; }) == 1;
   if (alone && !HasEndedMoments(point, present)) co_return Status();
-  UPWELL_CO_TRY(ForgetEndedMoments(point, present));
+  ForgetEndedMoments(point, present);
 
   const std::vector<ReadableView> views = ViewsOf(point);
   GuardedArchive::Uploads pages;

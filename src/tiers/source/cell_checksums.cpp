@@ -53,8 +53,9 @@ void RecordChecksum(pb::SourcePart& part, const Box& box, std::uint64_t checksum
   part.add_checksums(checksum);
 }
 
+// A recovery leaves the checksums of the parts that it has undone, and others take their place.
 std::uint64_t NameOfCells(const pb::SourcePart& part, const Box& box) {
-  return NameOfBox(box, Checksum(BytesOf(part.start())));
+  return NameOfBox(box, Checksum(BytesOf(part.start())) ^ part.life());
 }
 
 ChunkNumbers::ChunkNumbers(const Layout& layout, int axis, Lengths shape)

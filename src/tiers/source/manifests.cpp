@@ -265,7 +265,12 @@ Task<Result<Manifests::PagePointer>> Manifests::Load(AttachedArray array, pb::Ma
 
 Task<Result<Manifests::Checksums>> Manifests::LoadChecksums(ArrayId array, std::int64_t batch) {
   Checksums checksums;
-  const auto object = co_await ReadManifestObject(archive_, CopiesOf(array, batch).front());
+  const auto names = CopiesOf(array, batch);
+  auto object = co_await ReadManifestObject(archive_, names.front());
+  if (!object.ok()) {
+    auto second = co_await ReadManifestObject(archive_, names.back());
+    if (!IsLoss(second.code())) object = std::move(second);
+  }
   if (IsLoss(object.code())) co_return checksums;
   UPWELL_CO_TRY(object);
   for (const auto& [name, sum] : RecordsIn<NamedChecksum>(object->span())) checksums[name] = sum;
@@ -277,8 +282,11 @@ Task<Status> Manifests::StoreChecksums(ArrayId array, std::int64_t batch,
   std::vector<NamedChecksum> rows;
   for (const auto& [name, sum] : checksums) rows.push_back({name, sum});
   const Bytes body = Bytes::Copy(std::as_bytes(std::span(rows)));
-  return archive_.Put(CopiesOf(array, batch).front(),
-                      {body, Bytes::Copy(BytesOf(Checksum(body.span(), kFormat)))});
+  const std::vector contents{body, Bytes::Copy(BytesOf(Checksum(body.span(), kFormat)))};
+  // The first comes last, since whoever finds a checksum there does not store it again.
+  const auto names = CopiesOf(array, batch);
+  UPWELL_CO_TRY(co_await archive_.Put(names.back(), contents));
+  co_return co_await archive_.Put(names.front(), contents);
 }
 
 Task<Result<pb::Manifest>> Manifests::Extend(ArrayId array, int axis, pb::Manifest top,

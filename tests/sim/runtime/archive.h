@@ -25,6 +25,7 @@ class SimArchive final : public Archive, public Service {
     co_return has_gateways ? Checksum(Process::Current().host(), identity) : identity;
   }
   Task<std::optional<std::int64_t>> FreeBytes() override {
+    if (stand_in && capacity_bytes) co_return 0;  // Such as a mount point on a full disk.
     co_return is_quota ? std::optional(INT64_MAX / 8) : Room();
   }
   std::int64_t used_bytes() const;

@@ -60,6 +60,16 @@ TEST_F(ManifestsTest, FindsEachFileThroughASmallTopPage) {
   EXPECT_EQ(ArrayOfManifest(*objects.begin()), layout_->array);
 }
 
+TEST_F(ManifestsTest, KeepsChecksumsThroughTheLossOfAnyOneObject) {
+  const Manifests::Checksums checksums{{1, 2}, {3, 4}};
+  ASSERT_TRUE(world_.Run(Fresh().StoreChecksums(layout_->array, 0, checksums)).ok());
+  for (const auto whole = archive_.objects; const auto& [name, bytes] : whole) {
+    archive_.objects = whole;
+    archive_.objects.erase(name);
+    EXPECT_EQ(*world_.Run(Fresh().LoadChecksums(layout_->array, 0)), checksums) << name;
+  }
+}
+
 TEST_F(ManifestsTest, OutlastsOneCopyButNeverLosesAFileInSilence) {
   Add(1);
   const std::string name = archive_.objects.begin()->first;
