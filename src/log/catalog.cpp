@@ -61,7 +61,8 @@ bool Walk(const Map& entries, const std::string& top, std::optional<int> levels,
     if (slash != std::string::npos) {
       entry = seek(std::string(name.substr(0, slash)) + char{'/' + 1});
     } else if (visit(*entry)) {
-      if (++entry != entries.end() && NameIn(entry->first) == name)
+      ++entry;
+      if (entry != entries.end() && NameIn(entry->first) == name)
         entry = seek(std::string(name) + '\0');
     } else {
       return false;
