@@ -21,7 +21,8 @@
 #include "node/member/reach_check.h"
 #include "node/operator/backup_service.h"
 #include "node/operator/change_service.h"
-#include "node/operator/history_service.h"
+#include "node/operator/history_queries.h"
+#include "node/operator/history_upkeep.h"
 #include "node/operator/inspect.h"
 #include "node/operator/status_service.h"
 #include "node/operator/stored_sizes.h"
@@ -115,6 +116,7 @@ class Node {
     tasks_.Spawn(collector_.Run());
     tasks_.Spawn(ballast_.Run());
     tasks_.Spawn(history_room_.Run());
+    tasks_.Spawn(history_room_.JoinRepeatsWhileWritersWait(pieces_));
     tasks_.Spawn(manifests_.Run());
     tasks_.Spawn(sources_.Run(options_));
     tasks_.Spawn(rescuer_.Run());
@@ -123,7 +125,7 @@ class Node {
     tasks_.Spawn(mender_.Run());
     tasks_.Spawn(doctor_.Run());
     tasks_.Spawn(layouts_.Run());
-    tasks_.Spawn(history_.Run([this] { return !pieces_.Backpressure().ok(); }));
+    tasks_.Spawn(TendHistory(log_, options_, world_.runtime, appender_));
     tasks_.Spawn(disk_probe_.Run(options_.failure_timeout / 4));
     if (options_.process_memory.resident_bytes) tasks_.Spawn(tiers_.memory().WatchProcess());
     tasks_.Spawn(TidyCaches(log_, options_, tiers_));
@@ -233,7 +235,7 @@ class Node {
     Route<ComplainMethod>(observer_, &Observer::Complain);
     Route<ProposeMethod>(members_, &MemberService::Propose);
     Route<EvictMethod>(inspector_, &Inspector::Evict);
-    Route<HistoryMethod>(history_, &HistoryService::Serve);
+    Route<HistoryMethod>(history_, &HistoryQueries::Serve);
     Route<LossesMethod>(losses_, &LossService::Serve);
     Route<BrowseMethod>(attach_guard_, &AttachGuard::Browse);
     Route<ExtendManifestMethod>(attach_guard_, &AttachGuard::Extend);
@@ -456,13 +458,7 @@ class Node {
   SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader(), archive_, pulse_};
   AttachGuard attach_guard_{log_, sources_};
   Auditor auditor_{log_};
-  const std::function<bool()> archive_is_full_ = [this] {
-    return archiver_.trouble().code() == Code::kNoSpace ||
-           checkpointer_.trouble().code() == Code::kNoSpace ||
-           pulse_.trouble().code() == Code::kNoSpace;
-  };
-  HistoryService history_{log_,      options_, world_.runtime, barriers_,
-                          appender_, archive_, dirty_,         archive_is_full_};
+  HistoryQueries history_{log_, world_.runtime, barriers_, appender_.clock()};
   WaitService waits_{log_};
   StatusService status_{log_,       options_,   counters_,         barriers_, tiers_,
                         pieces_,    dirty_,     images_,           archiver_, scrubber_,
