@@ -21,6 +21,7 @@ using ListSourceUsersMethod = Method<93, pb::ListSourceUsersRequest, pb::ListSou
 
 // The longest that a node reads cells for the checksums of one `ExtendManifestRequest`.
 inline constexpr Duration kLongestChecksumming = 30s;
+inline constexpr Duration kLongestAskedChecksumming = 24h;
 
 // Of one `BrowseRequest`.
 inline constexpr std::int64_t kMaxBrowsedPaths = 1024;
