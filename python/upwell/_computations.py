@@ -13,9 +13,8 @@ from collections.abc import Callable, Collection, Iterator
 from itertools import islice
 from typing import Any
 
-from dask._task_spec import convert_legacy_graph, cull
+from dask._task_spec import Alias, Task, convert_legacy_graph, cull
 from dask.highlevelgraph import HighLevelGraph
-from dask.task_spec import Alias, Task
 from dask.tokenize import tokenize
 from distributed import Client
 from distributed.shuffle._core import P2PBarrierTask

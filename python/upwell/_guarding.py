@@ -25,13 +25,13 @@ from upwell.errors import Dropped, NotFound, PermissionDenied
 
 # A read that meets so many changes in a row is made in a snapshot, or it might never end.
 MAX_LIVE_READS = 3
+# An opening reads a label that it has no other need of only if it is this small. Of a larger one,
+# any overwrite counts as a change.
+MAX_OTHER_LABEL_CELLS = 10_000
 
 Meaning = tuple[tuple[str, str], ...]
 # By dimension: an index, a slice without negative ends, a range, or many indices. Others are whole.
 Selection = Mapping[str, Any]
-
-# A reader that has none of these says nothing wrong without them.
-_DESCRIPTIONS = {"units", "positive", "flag_values", "flag_masks", "flag_meanings"}
 
 # Orders the beginnings of this process's reads among the findings of its guards.
 tick = itertools.count(1).__next__
@@ -48,10 +48,8 @@ def meaning_of(attributes: Mapping[str, str]) -> Meaning:
     return meaning
 
 
-def _changed_attribute(opened: Meaning, info: _native.ArrayInfo) -> str | None:
-    old, new = dict(opened), dict(meaning_of(info.spec.attributes))
-    keys = sorted(old.keys() | (new.keys() - _DESCRIPTIONS))
-    return next((key for key in keys if old.get(key) != new.get(key)), None)
+def _changed_attribute(opened: Meaning, info: _native.ArrayInfo) -> str:
+    return _native.changed_meaning(dict(opened), info.spec.attributes)
 
 
 def kept_cells(session: Session, info: _native.ArrayInfo) -> NDArray[Any]:

@@ -4,18 +4,36 @@
 #include <array>
 
 namespace upwell {
+namespace {
+
+constexpr auto kDecodingKeys =
+    std::to_array<std::string_view>({"calendar", "scale_factor", "add_offset", "_Unsigned", "dtype",
+                                     "_Encoding", "_FillValue", "missing_value"});
+// A reader that lacks one of these says nothing wrong.
+constexpr auto kDescribingKeys = std::to_array<std::string_view>(
+    {"units", "positive", "flag_values", "flag_masks", "flag_meanings"});
+
+}  // namespace
 
 Attributes MeaningOf(Attributes attributes) {
-  static constexpr auto kKeys = std::to_array<std::string_view>(
-      {"units", "calendar", "positive", "scale_factor", "add_offset", "_Unsigned", "dtype",
-       "_Encoding", "_FillValue", "missing_value", "flag_values", "flag_masks", "flag_meanings"});
   const bool is_projection =
       attributes.contains("grid_mapping_name") || attributes.contains("crs_wkt");
   std::erase_if(attributes, [&](const auto& item) {
-    return is_projection ? item.first.starts_with("upwell:")
-                         : std::ranges::count(kKeys, item.first) == 0;
+    const std::string& key = item.first;
+    if (is_projection) return key.starts_with("upwell:");
+    return std::ranges::count(kDecodingKeys, key) + std::ranges::count(kDescribingKeys, key) == 0;
   });
   return attributes;
+}
+
+std::string ChangedMeaning(const Attributes& before, const Attributes& after) {
+  for (const auto& [key, value] : MeaningOf(before)) {
+    if (!after.contains(key) || after.at(key) != value) return key;
+  }
+  for (const auto& [key, value] : MeaningOf(after)) {
+    if (!before.contains(key) && std::ranges::count(kDescribingKeys, key) == 0) return key;
+  }
+  return "";
 }
 
 }  // namespace upwell

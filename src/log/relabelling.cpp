@@ -45,7 +45,7 @@ bool MayBeLabel(const Catalog& catalog, const ArrayEntry& array) {
 
 bool HasNewMeaning(const ArrayEntry& before, const ArrayEntry& after) {
   return before.attributes.digest() != after.attributes.digest() &&
-         MeaningOf(before.attributes.Unpack()) != MeaningOf(after.attributes.Unpack());
+         !ChangedMeaning(before.attributes.Unpack(), after.attributes.Unpack()).empty();
 }
 
 // `labels` lie directly in `group`.

@@ -71,7 +71,7 @@ def test_a_load_refuses_steps_that_have_got_other_times(store, name, url):
     earlier = data.isel(time=[3]).assign_coords(time=data.time[3:] - np.timedelta64(1, "h"))
     assert to_upwell(earlier, url, append_dim="time") == range(3, 4)
     xr.testing.assert_equal(opened.isel(time=2).load(), data.isel(time=2))
-    with pytest.raises(upwell.Dropped, match="open the dataset again"):
+    with pytest.raises(upwell.Dropped, match="open it again"):
         opened.isel(time=3).load()
 
 
@@ -98,7 +98,7 @@ def test_such_a_stream_sees_overwrites_drops_and_restarts(store, name, url):
     with pytest.raises(upwell.Dropped, match="dropped"):
         next(streams[0])
     assert (next(streams[1]).v2 == -1).all()
-    with pytest.raises(upwell.Dropped, match="open the dataset again"):
+    with pytest.raises(upwell.Dropped, match="open it again"):
         next(streams[2])
 
 

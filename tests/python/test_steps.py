@@ -208,7 +208,7 @@ def test_an_open_dataset_never_gets_another_hours_cells(store, run, read, opened
     assert read(sst).tolist() == [12] * 4
     run.unpublish(2)
     add(run, 9)
-    with pytest.raises(upwell.Dropped, match="open the dataset again"):
+    with pytest.raises(upwell.Dropped, match="open it again"):
         read(sst)
     assert sst.sel(time=6).values.tolist() == [6] * 4
 

@@ -14,7 +14,7 @@ from upwell import _attributes
 from upwell._agreement import labels_among, outline
 from upwell._blocks import grown
 from upwell._fills import NOT_A_TIME
-from upwell._guarding import Guard, Label
+from upwell._guarding import MAX_OTHER_LABEL_CELLS, Guard, Label
 from upwell._session import Session
 from upwell._views import clocks, grids
 from upwell._views.codings import Coding, Form, check_same, common_form
@@ -244,6 +244,7 @@ class _Builder:
             (_, value), *others = grids.distinct_values(self._source, form, copies)
             return self._stacked(name, fields, level) if others else Fixed(form, last.dims, value)
         is_needed = len(copies) > 1 or last.dims == (name,)
+        is_needed = is_needed or math.prod(last.shape) <= MAX_OTHER_LABEL_CELLS
         if is_needed and (cells := grids.agreed_values(self._source, form, copies)) is not None:
             return Fixed(form, last.dims, cells)
         shown = self._joined(form, [last], self._places[_TOP, False], _TOP)

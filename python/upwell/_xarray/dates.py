@@ -8,15 +8,20 @@ import contextlib
 from collections.abc import Mapping
 from typing import Any
 
+import cftime
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
+from upwell._casting import cast_exactly
 from upwell._fills import NOT_A_TIME
 from upwell._xarray.cells import KeptLabels, LazyCells, is_probe
 from upwell.errors import Dropped
+
+# The opening looks at all dates of a variable this small, and otherwise at its first and last.
+MAX_SAMPLED_DATES = 1024
 
 
 def _known(plain: xr.Variable) -> NDArray[np.bool_]:
@@ -60,7 +65,28 @@ class _LazyDates(BackendArray):
             if not is_probe(key, self.dtype):
                 raise
             return np.array(np.nan, object)
-        return self.dates(counts, _known(self.plain(counts.ravel())).reshape(counts.shape))
+        known = _known(self.plain(counts.ravel())).reshape(counts.shape)
+        return self._as_announced(self.dates(counts, known), known)
+
+    def _as_announced(self, dates: NDArray[Any], known: NDArray[np.bool_]) -> NDArray[Any]:
+        """xarray chooses a type for each block by its dates, and dask casts blocks with no check."""
+        if dates.dtype == self.dtype:
+            return dates
+        if dates.dtype.kind == self.dtype.kind:
+            return cast_exactly(dates, self.dtype, self._name)
+        if self.dtype.kind == "M":
+            raise ValueError(
+                f"{self._name!r} has dates from {dates[known].min()} to {dates[known].max()}, "
+                f"which {self.dtype} cannot hold; open it with "
+                "decode_times=xarray.coders.CFDatetimeCoder(use_cftime=True)"
+            )
+        cells = np.full(dates.shape, np.nan, object)
+        cells[known] = cftime.num2date(
+            dates[known].astype("M8[us]").astype(np.int64),
+            "microseconds since 1970-01-01",
+            str(self._attrs.get("calendar", "standard")),
+        )
+        return cells
 
     async_getitem = LazyCells.async_getitem
 
@@ -86,8 +112,11 @@ def as_dates(
     for end in (0, -1) if variable.size else ():
         with contextlib.suppress(Dropped):
             ends = np.append(ends, cells[indexing.BasicIndexer((end,) * variable.ndim)])
+    if 2 < variable.size <= MAX_SAMPLED_DATES:
+        with contextlib.suppress(Dropped):
+            ends = cells[indexing.BasicIndexer((slice(None),) * variable.ndim)].ravel()
     ends = ends[_known(dates.plain(ends))]
-    # The first and last dates choose between NumPy's and cftime's. Without any, the calendar does.
+    # These dates choose between NumPy's and cftime's. Without any, the calendar does.
     sample = ends if ends.size else np.zeros(1, cells.dtype)
     modern = {"units": "days since 2000-01-01"} | {k: attrs[k] for k in ["calendar"] if k in attrs}
     dates.dtype = dates.decoded(sample, attrs if ends.size else modern).dtype

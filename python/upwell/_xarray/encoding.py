@@ -95,14 +95,20 @@ def _describe(
     described = Variable(variable.shape, dtype, tuple(map(str, variable.dims)), attrs)
     # What the variable's own attributes declare is already applied to its values.
     coding = {key: value for key, value in attrs.items() if key not in variable.attrs}
-    if dtype.kind in "iu" and variable.dtype.kind in "fMmO" and not markers(attrs, dtype).size:
+    is_packed = bool(attrs.keys() & SCALE_KEYS)
+    may_be_missing = variable.dtype.kind in "fMmO" or is_packed
+    if dtype.kind in "iu" and may_be_missing and not markers(attrs, dtype).size:
         spare = {"_FillValue": spare_marker(dtype, attrs)}
-        is_coded = (is_time(variable) or coding.keys() & SCALE_KEYS) and variable.dims != (name,)
+        is_coded = (is_time(variable) or is_packed) and variable.dims != (name,)
         if dtype == np.int64 and is_time(variable):
             described.fill_value = NOT_A_TIME
-        elif is_frame or (is_coded and variable.chunks is None):  # A resize leaves cells unwritten.
+        elif is_frame or is_coded:  # A resize leaves cells unwritten.
             with contextlib.suppress(ValueError):  # The values may need every cell there is.
                 cells = encode(name, variable, dtype, coding | spare)
+                # Dask's would show that only once the array exists, and a fill never changes.
+                is_unseen = is_packed and variable.chunks is not None and not is_frame
+                if is_unseen and cells.size:
+                    cells.max().compute()
                 return replace(described, attrs=attrs | spare), cells
     return described, encode(name, variable, dtype, coding)
 

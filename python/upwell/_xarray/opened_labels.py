@@ -1,5 +1,6 @@
 """Reads the labels that a dataset or tree keeps from its opening, and makes its arrays' guards."""
 
+import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator
@@ -11,14 +12,16 @@ from numpy.typing import NDArray
 from upwell import _native
 from upwell._catalog import Contents, parent_of
 from upwell._fills import cf_attrs, has_time_units
-from upwell._guarding import Guard, Label, kept_cells
+from upwell._guarding import MAX_OTHER_LABEL_CELLS, Guard, Label, kept_cells
 from upwell._session import Session
-from upwell._spec import dims_of, shape_of
+from upwell._spec import dims_of
+from upwell._views.parts import Field
+from upwell._views.source import Source
+from upwell.errors import Error
 
 # Labels are kept, and sent to dask's workers. A longer coordinate that holds no times is taken for
-# a mesh's. Labels that are neither the coordinate of a dimension nor its times have the second.
+# a mesh's.
 MAX_IDLE_LABELS = 100_000
-MAX_OTHER_LABEL_CELLS = 10_000
 
 
 def _sizes(info: _native.ArrayInfo) -> dict[str, int]:
@@ -46,13 +49,14 @@ class OpenedLabels:
         if session.snapshot is None and not root.lone:
             attributes = {name: group.attributes for name, group in self._groups.items()}
             labelled = _native.labelled_arrays([i.spec for i in infos.values()], attributes)
-        kept, steps_of = [], dict[str, str | None]()
-        for group in self._groups.values():
-            steps = group.steps_dim() if labelled else None
-            for name, info in group.arrays.items():
-                steps_of[info.spec.name] = steps
-                is_label = labelled.get(info.spec.name) or dims_of(info.spec) == (name,)
-                kept += [info] if is_label and _is_kept(group, name, steps) else []
+        self._steps = {n: g.steps_dim() if labelled else None for n, g in self._groups.items()}
+        kept = [
+            info
+            for group in self._groups.values()
+            for name, info in group.arrays.items()
+            if labelled.get(info.spec.name) or dims_of(info.spec) == (name,)
+            if _is_kept(group, name, self._steps[group.name])
+        ]
         self.cells = self._read([info for info in kept if not info.dropped])  # By id.
         for info in kept:
             is_left = info.dropped or math.prod(info.spec.shape) > MAX_OTHER_LABEL_CELLS
@@ -60,7 +64,8 @@ class OpenedLabels:
             if is_left and info.id not in self.cells and labelled.get(info.spec.name):
                 self.cells[info.id] = kept_cells(session, info)
         for name, arrays in labelled.items():
-            label = Label.of(info := infos[name], self.cells.get(info.id), steps_of[name])
+            info = infos[name]
+            label = Label.of(info, self.cells.get(info.id), self._steps[self._homes[info.id]])
             for array in map(infos.__getitem__, arrays):
                 if self._reaches(info, array):
                     self._labels[array.id].append(label)
@@ -69,14 +74,18 @@ class OpenedLabels:
 
     def _read(self, infos: list[_native.ArrayInfo]) -> dict[int, NDArray[Any]]:
         """All at once. It may leave any out."""
-        keys = [tuple(map(slice, shape_of(info.spec))) for info in infos]
+        keys = [tuple(map(slice, info.spec.shape)) for info in infos]
         found = _native.read_each(
             [
                 (self._session.open_array(info), key, np.dtype(info.spec.dtype), False)
                 for info, key in zip(infos, keys, strict=True)
             ]
         )
-        return {i.id: cells for i, cells in zip(infos, found, strict=True) if cells is not None}
+        if scalars := [Field(info) for info in infos if info.spec.scalar]:
+            with contextlib.suppress(Error):  # It is for a read of that label to report.
+                Source(self._session, self.root).read_corners(scalars)
+        pairs = [*zip(infos, found, strict=True), *((own.info, own.cells) for own in scalars)]
+        return {info.id: cells for info, cells in pairs if cells is not None}
 
     def _sharing(self, name: str, dim: str) -> Iterator[Contents]:
         """That group, and those above it with which it shares the dimension."""
@@ -90,12 +99,11 @@ class OpenedLabels:
         home, own = self._homes[label.id], self._homes[array.id]
         if home == own:
             return True
-        sizes = _sizes(array)
-        return all(
-            sizes[dim] == length and any(group.name == home for group in self._sharing(own, dim))
-            for dim, length in _sizes(label).items()
-            if dim in sizes
-        )
+        sizes, steps = _sizes(array), self._steps[home]
+        if any(sizes.get(dim, length) != length for dim, length in _sizes(label).items()):
+            return False
+        sharing = (group.name for group in self._sharing(own, str(steps)))
+        return steps not in _sizes(label) or home in sharing
 
     def _leader(self, group: Contents, dim: str) -> _native.ArrayInfo | None:
         for own in self._sharing(group.name, dim):
