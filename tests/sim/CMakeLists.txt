@@ -10,6 +10,39 @@ target_link_libraries(upwell_sim_cluster PUBLIC upwell_sim_runtime upwell_recove
 find_package(CLI11 REQUIRED)
 add_executable(upwell_sim main.cpp)
 target_link_libraries(upwell_sim upwell_sim_cluster CLI11::CLI11)
+if(UPWELL_SANITIZE)
+  target_compile_definitions(upwell_sim PRIVATE UPWELL_SANITIZED)
+endif()
+add_test(
+  NAME Simulation.ReachesEveryTierAndEveryBackgroundJob
+  COMMAND upwell_sim 0 1000 --reach
+          "write: ok"
+          "write: unavailable"
+          "write: outcome unknown"
+          "append: shape changed"
+          "read: dropped"
+          "snapshot read: ok"
+          "stream: ok"
+          "revocations"
+          "failures together: 2"
+          "recovery: ok"
+          "backup: ok"
+          "restores of a backup"
+          "stops for an old log"
+          "lost chunks, by cause 1"
+          "lost chunks, by cause 2"
+          "node: reads_ready"
+          "node: reads_disk"
+          "node: reads_archive"
+          "node: barrier_reads"
+          "node: notary_reads"
+          "read: already there"
+          "node: helped_reads"
+          "node: prefetch_bytes"
+          "node: disk_cache_evictions"
+          "node: damaged_blocks"
+          "archive objects removed"
+          "runs with a trimmed log")
 
 file(GLOB selftest_sources CONFIGURE_DEPENDS selftest/*.cpp)
 add_executable(sim_test ${selftest_sources})

@@ -5,8 +5,11 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <cstring>
+#include <deque>
 #include <sstream>
+#include <thread>
 
 #include "base/check.h"
 #include "base/sabotage.h"
@@ -15,7 +18,11 @@
 namespace upwell::sim {
 namespace {
 
+#ifdef UPWELL_SANITIZED
+constexpr rlim_t kMaxCpuSecondsPerSeed = 600;
+#else
 constexpr rlim_t kMaxCpuSecondsPerSeed = 60;
+#endif
 
 [[noreturn]] void RunAsChild(std::uint64_t seed, int report_to) {
   const rlimit cpu{kMaxCpuSecondsPerSeed, kMaxCpuSecondsPerSeed};
@@ -35,29 +42,63 @@ struct Tally {
   std::int64_t runs = 0;  // In which it happened at all.
 };
 
-// Gives whether the seed passed. A failed check or an endless loop ends only the child.
-bool RunSeed(std::uint64_t seed, std::map<std::string, Tally>& tallies) {
+struct Child {
+  std::uint64_t seed;
+  pid_t pid;
+  int reports;
+};
+
+// A failed check or an endless loop ends only the child.
+Child StartSeed(std::uint64_t seed) {
   std::array<int, 2> ends{};
   UPWELL_CHECK(pipe(ends.data()) == 0 && std::fflush(stdout) == 0);
   const pid_t child = fork();
   UPWELL_CHECK(child >= 0);
   if (child == 0) RunAsChild(seed, ends[1]);
   close(ends[1]);
+  return {seed, child, ends[0]};
+}
+
+// Gives whether the seed passed.
+bool Finish(const Child& child, std::map<std::string, Tally>& tallies) {
   std::stringstream lines;
   std::array<char, 4096> buffer{};
-  for (ssize_t got = 0; (got = read(ends[0], buffer.data(), buffer.size())) > 0;) {
+  for (ssize_t got = 0; (got = read(child.reports, buffer.data(), buffer.size())) > 0;) {
     lines.write(buffer.data(), got);
   }
-  close(ends[0]);
+  close(child.reports);
   std::string name;
   for (std::int64_t count = 0; std::getline(lines >> count >> std::ws, name);) {
     tallies[name].total += count;
     tallies[name].runs += count != 0 ? 1 : 0;
   }
   int status = 0;
-  waitpid(child, &status, 0);
-  if (WIFSIGNALED(status)) fmt::print("seed {}: died: {}\n", seed, strsignal(WTERMSIG(status)));
+  waitpid(child.pid, &status, 0);
+  if (WIFSIGNALED(status))
+    fmt::print("seed {}: died: {}\n", child.seed, strsignal(WTERMSIG(status)));
   return status == 0;
+}
+
+// Some events take hundreds of seeds, so these run on all cores. They count in order, so that the
+// verdict is the same on any machine.
+int Reach(std::vector<std::string> events, std::uint64_t first, std::uint64_t count) {
+  std::map<std::string, Tally> tallies;
+  std::deque<Child> running;
+  std::uint64_t ran = 0;
+  bool passed = true;
+  for (; ran < count && !events.empty(); ++ran, running.pop_front()) {
+    while (running.size() <= std::thread::hardware_concurrency() && ran + running.size() < count)
+      running.push_back(StartSeed(first + ran + running.size()));
+    passed &= Finish(running.front(), tallies);
+    std::erase_if(events, [&](const std::string& event) { return tallies[event].total > 0; });
+  }
+  for (const Child& child : running) {
+    kill(child.pid, SIGKILL);
+    waitpid(child.pid, nullptr, 0);
+  }
+  fmt::print("{} seeds from {} leave {} events unreached\n", ran, first, events.size());
+  for (const std::string& event : events) fmt::print("  {}\n", event);
+  return passed && events.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
 #ifdef UPWELL_SABOTAGE
@@ -66,9 +107,9 @@ int CatchBug(const std::string& bug, std::uint64_t first, std::uint64_t count) {
   std::map<std::string, Tally> tallies;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     active_sabotage = bug;
-    if (RunSeed(seed, tallies)) continue;
+    if (Finish(StartSeed(seed), tallies)) continue;
     active_sabotage = {};
-    const bool caught = RunSeed(seed, tallies);
+    const bool caught = Finish(StartSeed(seed), tallies);
     fmt::print("seed {} fails with {}, and {} without it\n", seed, bug, caught ? "passes" : "also");
     if (caught) return EXIT_SUCCESS;
   }
@@ -87,12 +128,15 @@ int Main(int argc, char** argv) {
   app.add_option("count", count, "How many seeds");
   app.add_flag("--until-failure", until_failure, "Stop at the first seed that fails");
   app.add_flag("--counts", print_counts, "Print what happened, how often, and in how many runs");
+  std::vector<std::string> events;
+  app.add_option("--reach", events, "Run until each of these has happened, as --counts names them");
 #ifdef UPWELL_SABOTAGE
   app.add_option("--sabotage", active_sabotage, "The deliberate bug to switch on");
   std::string bug;
   app.add_option("--catch", bug, "Find a seed that fails with this bug, and passes without it");
 #endif
   CLI11_PARSE(app, argc, argv);
+  if (!events.empty()) return Reach(events, first, count);
 #ifdef UPWELL_SABOTAGE
   if (!bug.empty()) return CatchBug(bug, first, count);
 #endif
@@ -101,7 +145,7 @@ int Main(int argc, char** argv) {
   std::uint64_t ran = 0;
   std::uint64_t failed = 0;
   while (ran < count && !(until_failure && failed > 0)) {
-    if (!RunSeed(first + ran++, tallies)) ++failed;
+    if (!Finish(StartSeed(first + ran++), tallies)) ++failed;
   }
   for (const auto& [name, tally] : tallies) {
     if (print_counts) fmt::print("{:14} {:7} {}\n", tally.total, tally.runs, name);
