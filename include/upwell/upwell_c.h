@@ -239,7 +239,7 @@ int upwell_transaction_busy(const upwell_transaction* transaction);
 /* Makes every later commit or start one rank's part of a collective write, in which the parts of
  * all the ranks commit at once or not at all. All give the run's one key from `upwell_new_key`, and
  * commit equally often. They meet in the background, and no other process can then take a rank's
- * place. A key of your own choice joins only the ranks of one launcher's job, or of one process. */
+ * place. A key of your own choice joins only the ranks of one process. */
 upwell_code upwell_transaction_share(upwell_transaction* transaction, const void* key, size_t bytes,
                                      int rank, int ranks);
 /* The same for upwell_mpi.h, whose ranks have met already: they have just had a new key broadcast.

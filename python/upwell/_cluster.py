@@ -64,7 +64,7 @@ class Cluster(Namespace):
 
         All ranks of mpi4py's `comm` call this together. Without MPI, each gives its `rank`, the
         count of `ranks`, and the run's one `key` from `new_key`. With neither, it writes alone.
-        A key of your own choice joins only the ranks of one launcher's job, or of one process.
+        A key of your own choice joins only the ranks of one process.
         """
         if comm is not None:
             key, rank, ranks = comm.bcast(self.new_key()), comm.Get_rank(), comm.Get_size()

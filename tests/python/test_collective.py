@@ -139,36 +139,19 @@ LAUNCHES = [
 ]
 
 
-@pytest.mark.parametrize("launch", LAUNCHES, ids="+".join)
-def test_ranks_meet_only_those_of_their_own_launch(store, name, monkeypatch, launch):
-    members = [store.create_array(f"{name}/m{number}", 2, "i4") for number in range(2)]
-    ranks = []
-    for job, rank in [(0, 0), (1, 1), (1, 0), (0, 1)]:
-        for variable, value in launch.items():
-            monkeypatch.setenv(variable, value.format(job))
-        ranks.append(store.collective(key=name, rank=rank, ranks=2))
-        with ranks[-1].part() as part:
-            part.write(members[job], rank, job + 1)
-        if len(ranks) == 3:
-            ranks[1].wait()
-            assert [member[:].tolist() for member in members] == [[0, 0], [2, 2]]
-    for steps in ranks:
-        steps.wait()
-    assert members[0][:].tolist() == [1, 1]
-
-
-def write_as_rank(address, name, key, rank, timeout):
+def write_as_rank(address, name, key, rank, timeout, launch):
+    os.environ.update({variable: value.format(rank) for variable, value in launch.items()})
     cluster = upwell.connect(address, timeout=timeout)
     try:
         with cluster.collective(key=key, rank=rank, ranks=2) as steps, steps.part() as part:
             part.write(cluster[name], rank, 1)
-    except upwell.Unavailable as error:
-        return str(error)
+    except (upwell.Unavailable, upwell.InvalidArgument) as error:
+        return repr(error)
     return "saved"
 
 
-def in_two_processes(store, name, key, timeout):
-    calls = [(store.address, name, key, rank, timeout) for rank in range(2)]
+def in_two_processes(store, name, key, timeout, launch=None):
+    calls = [(store.address, name, key, rank, timeout, launch or {}) for rank in range(2)]
     with multiprocessing.get_context("fork").Pool(2, maxtasksperchild=1) as processes:
         return processes.starmap(write_as_rank, calls, chunksize=1)
 
@@ -193,13 +176,29 @@ def test_a_chosen_key_joins_no_two_processes(store, name, no_launcher, monkeypat
     assert array[:].tolist() == [0, 0]
 
 
-@pytest.mark.parametrize("how", ["issued", "launched"])
-def test_processes_meet_by_an_issued_key_or_in_one_job(store, name, no_launcher, monkeypatch, how):
+@pytest.mark.parametrize("launch", LAUNCHES, ids="+".join)
+def test_two_programs_of_one_job_are_refused_a_chosen_key(store, name, launch):
     array = store.create_array(name, 2, "i4")
-    if how == "launched":
-        monkeypatch.setenv("SLURM_JOB_ID", "7")
-    key = store.new_key() if how == "issued" else name
-    assert in_two_processes(store, name, key, timeout=60) == ["saved", "saved"]
+    shared = {variable: value.format(0) for variable, value in launch.items()}
+    for outcome in in_two_processes(store, name, name, 3600, shared):
+        assert "InvalidArgument" in outcome and "Cluster.new_key()" in outcome
+    assert array[:].tolist() == [0, 0]
+
+
+def test_a_chosen_key_joins_the_ranks_of_one_process_in_a_job(store, field, monkeypatch):
+    monkeypatch.setenv("SLURM_JOB_ID", "7")
+    ranks = join(store, 2, field.name)
+    for row, steps in enumerate(ranks):
+        hand_over(steps, field, 0, row, 1)
+    for steps in ranks:
+        steps.wait()
+    assert (field[0, :2] == 1).all()
+
+
+@pytest.mark.parametrize("launch", [{}, *LAUNCHES], ids="+".join)
+def test_an_issued_key_joins_processes_of_any_jobs(store, name, no_launcher, launch):
+    array = store.create_array(name, 2, "i4")
+    assert in_two_processes(store, name, store.new_key(), 60, launch) == ["saved", "saved"]
     assert array[:].tolist() == [1, 1]
 
 

@@ -436,6 +436,7 @@ void MarkShare(const RankPart& share, WriteId id, PlannedChange& change) {
 }
 
 Task<Status> Attend(Client& client, const RankPart& share, std::uint64_t meeting) {
+  UPWELL_CO_TRY(co_await CheckRanksAreHere(share.run->circle, share.ranks));
   PlannedChange change;
   MarkShare(share, MeetingId(share, meeting), change);
   const auto met_at = co_await RunAttempts(client, change, Goal::kCommit, nullptr, share.run->id);
