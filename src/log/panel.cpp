@@ -4,15 +4,21 @@
 
 namespace upwell {
 
+int NoteQuorum(const pb::Panel& panel) {
+  return panel.unanimous() ? std::min(panel.seats_size(), 1) : (panel.seats_size() + 1) / 2;
+}
+
+bool SeatRuns(const LogState& state, const pb::Notary& seat) {
+  const auto node = state.nodes.find(NodeId{seat.node()});
+  return node != state.nodes.end() && state.InGoodStanding(node->second.member) &&
+         node->second.registration.notary().token() == seat.token();
+}
+
 Status SeatPanel(LogState& state, const pb::Panel& panel) {
   std::set<std::uint64_t> tokens = {0};
   for (const pb::Notary& seat : panel.seats()) {
-    const auto node = state.nodes.find(NodeId{seat.node()});
-    if (node == state.nodes.end() || !state.InGoodStanding(node->second.member) ||
-        node->second.registration.notary().token() != seat.token() ||
-        !tokens.insert(seat.token()).second) {
+    if (!SeatRuns(state, seat) || !tokens.insert(seat.token()).second)
       return {Code::kOutdated, "a notary of the new panel does not run"};
-    }
   }
   state.panel = panel;
   state.panel.set_since(Raw(state.version));
@@ -23,7 +29,7 @@ Status DismissPanel(LogState& state, const pb::Dismiss& dismiss) {
   if (state.panel.seats().empty() || state.panel.id() != dismiss.panel()) return {};
   state.panel.set_dismissed(true);
   for (pb::Notary& seat : *state.panel.mutable_seats()) {
-    if (std::ranges::count(dismiss.with_heirs(), seat.token()) > 0) seat.set_has_heir(true);
+    if (std::ranges::count(dismiss.said_ended(), seat.token()) > 0) seat.set_said_ended(true);
   }
   return {};
 }

@@ -5,10 +5,11 @@
 
 namespace upwell {
 
-// Any readers' quorum shares a notary with any quorum that has a note. Of two notaries one is
-// enough for a note, so that a failure only slows reads.
-constexpr int ReadQuorum(int seats) { return seats / 2 + 1; }
-constexpr int NoteQuorum(int seats) { return (seats + 1) / 2; }
+// How many seats must have a note. A reader needs every seat, but one of 0.5.0 only a majority.
+int NoteQuorum(const pb::Panel& panel);
+
+// Whether its node is in good standing, and has not restarted since.
+bool SeatRuns(const LogState& state, const pb::Notary& seat);
 
 Status SeatPanel(LogState& state, const pb::Panel& panel);
 Status DismissPanel(LogState& state, const pb::Dismiss& dismiss);

@@ -15,10 +15,11 @@ bool HasOneMachine(const LogState& state, NodeId any) {
 
 }  // namespace
 
-std::vector<pb::Notary> ChooseNotaries(const LogState& state) {
+std::vector<pb::Notary> ChooseNotaries(const LogState& state, const std::set<std::uint64_t>& deaf) {
   std::vector<const pb::Register*> willing;
   for (const auto& [id, node] : state.nodes) {
-    if (state.InGoodStanding(node.member) && !node.draining && node.registration.has_notary())
+    if (state.InGoodStanding(node.member) && !node.draining && node.registration.has_notary() &&
+        !deaf.contains(node.registration.notary().token()))
       willing.push_back(&node.registration);
   }
   std::vector<const pb::Register*> chosen;
@@ -32,7 +33,10 @@ std::vector<pb::Notary> ChooseNotaries(const LogState& state) {
     return std::tuple(sharing(node, &pb::Register::rack), sharing(node, &pb::Register::boot_id),
                       !node->notary().beside_etcd(), !sits);
   };
-  const std::size_t wanted = VotersFor(Sabotaged("three-notaries") ? 2 : state.copies());
+  // From level 6 on, one seat that is left is enough.
+  const std::size_t wanted = state.level < Level::kRelease06 ? VotersFor(state.copies())
+                             : Sabotaged("two-notaries")     ? 2
+                                                             : kMostCopies;
   while (chosen.size() < wanted && !willing.empty()) {
     const NodeId best{chosen.emplace_back(std::ranges::min(willing, {}, drawbacks))->node()};
     const bool may_share = HasOneMachine(state, best);

@@ -1,6 +1,7 @@
 // Chooses the nodes whose notaries sit on the panel.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "log/state.h"
@@ -8,6 +9,8 @@
 namespace upwell {
 
 // By node. Empty if fewer than two could sit, and reads are then to take barriers.
-std::vector<pb::Notary> ChooseNotaries(const LogState& state);
+// The notaries with the tokens in `deaf` are left out.
+std::vector<pb::Notary> ChooseNotaries(const LogState& state,
+                                       const std::set<std::uint64_t>& deaf = {});
 
 }  // namespace upwell

@@ -1,7 +1,6 @@
 #include "rpc/inquiry.h"
 
 #include "base/sabotage.h"
-#include "log/panel.h"
 
 namespace upwell {
 namespace {
@@ -45,7 +44,9 @@ void Inquiry::Hear(const NotaryDatagram& answer, MonotonicTime now) {
   }
   heard_.push_back(answer.token);
   testimony_.mark = std::max(testimony_.mark, answer.mark);
-  if (std::ssize(heard_) < ReadQuorum(card.seats_size()) && !Sabotaged("hear-one-notary")) return;
+  const int needed =
+      Sabotaged("hear-most-notaries") ? card.seats_size() / 2 + 1 : card.seats_size();
+  if (std::ssize(heard_) < needed && !Sabotaged("hear-one-notary")) return;
   testimony_.panel = card.id();
   // One that was late because this process was says little of the next.
   const Duration usual = panel_.round_trip;

@@ -14,7 +14,7 @@ namespace upwell {
 
 // A panel as one process reaches it. Shared between threads.
 struct Panel {
-  // Whether a quorum answered when it was last asked. If not, no read waits for it.
+  // Whether every seat answered when it was last asked. If not, no read waits for it.
   bool answers() const { return round_trip.load() != Duration{}; }
 
   pb::PanelCard card;
@@ -29,13 +29,13 @@ struct Question {
   Sketch chunks = {};
 };
 
-// What a quorum said of one array's chunks.
+// What the whole panel said of one array's chunks.
 struct Testimony {
   // Whether those of the chunks whose steps were settled at `version`, when the log named the panel
   // `of`, were still the same when the question was put.
   bool Confirms(std::uint64_t of, Version version, const Sketch& wanted) const;
 
-  std::uint64_t panel = 0;  // Zero if no quorum has answered.
+  std::uint64_t panel = 0;  // Zero until every seat has answered.
   Version mark{};
   Sketch chunks = {};
 };

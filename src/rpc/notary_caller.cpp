@@ -12,6 +12,7 @@ constexpr Duration kLeastPatience = 8ms;
 constexpr Duration kMostPatience = 200ms;
 constexpr int kPatienceInRoundTrips = 8;
 constexpr Duration kTrialTime = 1s;
+constexpr Duration kUsefulAnswerTime = 4 * kLeastPatience;  // A barrier seldom takes longer.
 // The name of a machine that is gone must not keep the others from being asked.
 constexpr Duration kLocateTime = 500ms;
 
@@ -42,6 +43,11 @@ void NotaryCaller::Retry(const std::shared_ptr<const Panel>& panel) {
   if (panel->answers() || Now() < panel->next_trial.load()) return;
   panel->next_trial = Now() + kTrialTime;
   tasks_.Spawn(Try(panel));
+}
+
+Task<bool> NotaryCaller::Hears(pb::PanelCard card) {
+  const Question question{co_await Find(std::move(card))};
+  co_return (co_await Inquire(question, kUsefulAnswerTime)).panel != 0;
 }
 
 Task<> NotaryCaller::Try(std::shared_ptr<const Panel> panel) {

@@ -23,6 +23,9 @@ class NotaryCaller {
   // Gives a silent panel another chance, now and then, without waiting for it.
   void Retry(const std::shared_ptr<const Panel>& panel);
 
+  // Whether every seat answers soon enough to be of use to a read.
+  Task<bool> Hears(pb::PanelCard card);
+
  private:
   struct Open {
     Inquiry inquiry;

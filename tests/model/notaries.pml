@@ -16,20 +16,15 @@
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
 #define FIRST(set) ((set) & -(set))
 
-/* As in src/log/panel.h. */
-#ifdef BUG_note_at_one_notary
-#define NOTE_QUORUM(seats) (seats != 0)
-#else
-#define NOTE_QUORUM(seats) ((COUNT(seats) + 1) / 2)
-#endif
-#if defined(BUG_hear_one_of_three)
-#define READ_QUORUM(seats) (COUNT(seats) == 2 -> 2 : 1)
+/* A reader needs every seat. */
+#if defined(BUG_hear_two_of_three)
+#define HEARS_ENOUGH(clear, seats) (COUNT(clear) >= 2)
 #elif defined(BUG_hear_one_of_two)
-#define READ_QUORUM(seats) (COUNT(seats) == 2 -> 1 : 2)
+#define HEARS_ENOUGH(clear, seats) (clear != 0 && (clear == seats || COUNT(seats) == 2))
 #elif defined(BUG_trust_an_empty_panel)
-#define READ_QUORUM(seats) (seats == 0 -> 0 : 2)
+#define HEARS_ENOUGH(clear, seats) (clear == seats)
 #else
-#define READ_QUORUM(seats) (COUNT(seats) / 2 + 1)
+#define HEARS_ENOUGH(clear, seats) (clear != 0 && clear == seats)
 #endif
 
 mtype = { WRITE, UNSETTLE, PANEL, ENDED };
@@ -44,7 +39,7 @@ byte version;
 byte settled; /* A set of steps: none, the first, or both. */
 byte written_at[2];
 Panel panel;
-byte ended; /* The seats whose notaries said farewell, or that an operator declared dead. */
+byte ended; /* The seats whose notaries said farewell. */
 
 /* The notaries. */
 byte token[NODES];
@@ -100,7 +95,7 @@ inline choose_record() {
 #endif
   :: any_node(n);
      if
-#ifdef BUG_declare_a_paused_notary_dead
+#ifdef BUG_log_a_word_as_a_farewell
      :: HAS(panel.seats & ~ended, n) -> kind = ENDED; subject = 1 << n
 #else
      :: HAS(panel.seats & ~ended, n) && !RUNS(n, panel) -> kind = ENDED; subject = 1 << n
@@ -125,7 +120,10 @@ inline forget_record() {
   kind = 0; subject = 0; seen = 0; disturbed = 0; done = 0; n = 0
 }
 
-#define HAS_QUORUM (disturbed == 0 || COUNT(done) >= NOTE_QUORUM(told.seats))
+/* An operator or a clone may say of any seat that it has ended. Such words count only if every seat
+ * has one, and the promises assume that one of those is true, or that its notary has faded. To the
+ * model that is the answer of a successor. */
+#define HAS_QUORUM (disturbed == 0 || done != 0 || told.seats == 0)
 #ifdef BUG_append_before_the_note
 #define IS_NOTED true
 #else
@@ -153,6 +151,9 @@ end:
        :: HAS(told.seats, n) && RUNS(n, told) -> raise(0); raise(1); done = done | 1 << n
        /* A successor holds a lock that the seated notary held. */
        :: HAS(told.seats, n) && !RUNS(n, told) -> done = done | 1 << n
+#ifdef BUG_take_words_of_most_seats
+       :: COUNT(told.seats & ~(1 << n)) == 2 -> done = told.seats & ~(1 << n)
+#endif
 #ifdef BUG_succeed_by_address
        :: HAS(told.seats, n) -> done = done | 1 << n /* Another machine has taken the address. */
 #endif
@@ -234,7 +235,7 @@ end_read:
        :: else
        fi;
        n = 0 }
-  :: atomic { began && COUNT(clear) >= READ_QUORUM(named.seats) ->
+  :: atomic { began && HEARS_ENOUGH(clear, named.seats) ->
 #ifdef FIND_A_READ
        /* Under a later panel, after a restart, and beside an overwrite of the other step. */
        assert(!(named.token[3] > 0 && steps == 1 && MARK(3, 1) > hi && HAS(clear, 3)));

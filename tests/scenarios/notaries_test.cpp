@@ -1,15 +1,11 @@
-// Notaries that are slow, silent, dead, restarted or replaced. CMakeLists.txt names the deliberate
+// Notaries that are slow, silent, dead or restarted. CMakeLists.txt names the deliberate
 // bugs that the stories must catch.
 #include <gmock/gmock.h>
 
-#include "client/catalog/admin.h"
 #include "client/catalog/layouts.h"
 #include "client/cluster/metadata.h"
-#include "client/read/fetch.h"
 #include "client/read/layout_read.h"
-#include "node/replica/notary.h"
-#include "scenarios/stage.h"
-#include "wire/methods.h"
+#include "scenarios/court.h"
 
 namespace upwell::sim {
 namespace {
@@ -17,133 +13,6 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-bool IsNote(const Message& message) { return message.Calls<NoteMethod>(); }
-
-// The committer is a notary, and `others` are the other two.
-struct Court : Stage {
-  explicit Court(const NodeOptions& options = Scenario::Nodes(7), const std::string& token = "",
-                 std::uint64_t seed = 1)
-      : Stage(options, token, "reader", seed) {
-    world.RunFor(2 * options.failure_timeout);  // Nodes shun peers that failed them at the start.
-    while (std::ranges::count(others = scenario.Notaries(), committer) == 0) {
-      for (const Machine& machine : scenario.cluster.machines) {
-        if (std::ranges::count(others, &machine) == 0)
-          world.network().Cut(machine.host, SimLogStore::kHost);
-      }
-      scenario.cluster.Kill(*committer, 100ms);
-      scenario.AwaitRecord(&pb::Record::has_lead);
-      world.network().HealAll();
-      world.RunFor(5s);
-      scenario.AwaitWhole();
-      committer = &scenario.Committer();
-    }
-    std::erase(others, committer);
-    UPWELL_CHECK(others.size() == 2);
-    admin.SetCombines(false);
-  }
-
-  // One whose keepers, owner first, are as wanted.
-  Box ChunkWhere(const std::function<bool(const std::vector<Machine*>&)>& wanted) {
-    for (std::int64_t tile = 0;; ++tile) {
-      UPWELL_CHECK(tile < 40, "no chunk has such keepers");
-      if (wanted(scenario.Keepers(tile / 8, tile % 8)))
-        return {{0, 1}, {tile / 8 * 2, tile / 8 * 2 + 2}, {tile % 8 * 2, tile % 8 * 2 + 2}};
-    }
-  }
-  Box ChunkAwayFrom(const std::vector<Machine*>& nodes) {
-    return ChunkWhere([&](const auto& keepers) {
-      return std::ranges::find_first_of(keepers, nodes) == keepers.end();
-    });
-  }
-  Box ChunkOf(const Machine* owner) {
-    return ChunkWhere([&](const auto& keepers) { return keepers.front() == owner; });
-  }
-
-  // No reader hears that notary.
-  void Silence(const Machine* notary) {
-    world.datagrams().detain = [host = notary->host](const Process& from, const Process& to) {
-      return from.host() == host && to.host() == "reader" ? Duration::max() : Duration{};
-    };
-  }
-  // They hear no more of the log.
-  void Lag(const std::vector<Machine*>& nodes) {
-    scenario.Hold([=](const Message& m) {
-      return m.Calls<FollowMethod>() && std::ranges::count(nodes, m.from, &Machine::host) > 0;
-    });
-    for (const Machine* node : nodes) world.network().Cut(node->host, SimLogStore::kHost);
-    // One batch still reaches the calls that are waiting for it.
-    Edit(edit::SetAttributes{.array = scenario.array.id, .set = {{"heard", "1"}}});
-    world.RunFor(10ms);
-  }
-  // They reach only each other and the reader.
-  void Maroon(const std::vector<Machine*>& nodes) {
-    std::vector<std::string> rest{SimLogStore::kHost, "writer", "test"};
-    for (const Machine& machine : scenario.cluster.machines) {
-      if (std::ranges::count(nodes, &machine) == 0) rest.push_back(machine.host);
-    }
-    for (const Machine* node : nodes) {
-      for (const std::string& host : rest) {
-        world.network().Cut(node->host, host);
-        world.network().Cut(host, node->host);
-      }
-    }
-  }
-  void RestartAll() {
-    for (Machine& machine : scenario.cluster.machines) scenario.cluster.Kill(machine, 10ms);
-  }
-  Status DeclareDead(const Machine* node) {
-    pb::AdminRequest request;
-    request.set_dead(node->index + 1);
-    return world.Run(Administer(admin, request)).status();
-  }
-  Status Append() {
-    Witness& witness = scenario.testbed.witness;
-    return scenario.Await(Scenario::Start(writer, witness.Append(*writer.client, scenario.array)));
-  }
-  Duration TimeRead(const Box& box) {
-    const Duration began = world.now();
-    EXPECT_EQ(scenario.Await(scenario.Read(*reader, box)).message(), "");
-    return world.now() - began;
-  }
-  // Of plain reads and reads of held cells, in turn.
-  Duration LongestRead(const Box& box, Duration time) {
-    Duration longest{};
-    for (const Duration end = world.now() + time; world.now() < end;) {
-      declared = box;
-      UPWELL_CHECK(ahead->Declare({&box, 1}, reader->process.Now()).ok());
-      longest = std::max(longest, TimeRead(box));
-      const Duration began = world.now();
-      EXPECT_EQ(scenario.Await(StartNext()).message(), "");
-      longest = std::max(longest, world.now() - began);
-      world.RunFor(2ms);
-    }
-    return longest;
-  }
-  // As a client asks that checks nothing itself.
-  Status AskDirectly(const Machine* node, const Box& box, bool as_guess) {
-    const auto ask = [&]() -> Task<Status> {
-      const Reader& handle = *reader->handle.reader;
-      const ReadBuffer buffer(handle.layout(), {&box, 1}, std::vector<std::byte*>());
-      pb::ReadRequest request = RequestFor(*reader->client, handle, buffer, buffer.shares.front());
-      request.set_guess(as_guess);
-      Caller& caller = reader->client->caller();
-      co_return (co_await caller.Call<ReadMethod>(node->address, request, Now() + 100ms)).status();
-    };
-    return scenario.Await(Scenario::Start(*reader, ask()));
-  }
-  // What all nodes say there.
-  std::vector<std::string> InStatus(std::vector<std::string> NodeStatus::* list) {
-    std::vector<std::string> all;
-    const auto status = world.Run(GetStatus(admin));
-    for (const NodeStatus& node : status->nodes) std::ranges::copy(node.*list, back_inserter(all));
-    return all;
-  }
-
-  Client& admin = scenario.testbed.client;
-  Machine* committer = &scenario.Committer();
-  std::vector<Machine*> others;
-};
 
 class Notaries : public testing::Test, protected Court {};
 
@@ -212,39 +81,38 @@ TEST_F(Notaries, ThoseThatDieOneByOneAreReplaced) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, WithMostOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWord) {
+TEST_F(Notaries, TwoThatDieTogetherNeedNoOperator) {
   const Box box = ChunkAwayFrom(others);
   world.Run(scenario.testbed.Flush());
-  EXPECT_THAT(DeclareDead(others[0]).message(), HasSubstr("is not dead"));
   for (Machine* notary : others) scenario.cluster.PowerOff(*notary, 1h);
-  const Future<Status> overwrite = scenario.Write(scenario.AddUser("editor"), box);
-  world.RunFor(6s);
-  ASSERT_TRUE(world.Run(admin.RefreshMap()).ok());
-
-  const Duration began = world.now();
-  Edit(edit::CreateGroup{"new"});
-  Edit(edit::SetAttributes{.array = scenario.array.id, .set = {{"units", "1"}}});
-  Edit(edit::Publish{scenario.array.id, 0, 2});
-  EXPECT_LT(world.now() - began, 50ms);
-  EXPECT_EQ(Append().message(), "");
-  EXPECT_LT(LongestRead(box, 1s), 25ms);
-  EXPECT_FALSE(overwrite.ready());
-  const std::string remedy =
-      fmt::format("upwell drain --dead {} {}", others[0]->index + 1, others[1]->index + 1);
-  EXPECT_THAT(InStatus(&NodeStatus::problems), Contains(HasSubstr(remedy)));
-
-  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
-  EXPECT_EQ(scenario.Await(overwrite).message(), "");
-  world.RunFor(1s);
+  EXPECT_LT(Write(box), 3s);
+  world.RunFor(4s);
   EXPECT_EQ(scenario.Notaries().size(), 3);
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, TheReturnOfOneEndsThatWait) {
+TEST_F(Notaries, TwoWhoseClocksStoodStillMisleadNobodyThoughTakenForDead) {
   const Box box = ChunkAwayFrom(others);
-  scenario.cluster.PowerOff(*others[0], 1h);
-  scenario.cluster.Reboot(*others[1], 5s);
-  EXPECT_THAT(Write(box), testing::AllOf(testing::Gt(5s), testing::Lt(8s)));
+  Fetch(box);
+  const std::vector<Process*> paused{&reader->process, others[0]->process, others[1]->process};
+  for (Process* each : paused) each->Freeze();
+  Maroon(others);
+  Silence(committer);
+  world.RunFor(6s);
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  Write(box);
+  for (Process* each : paused) each->Resume();
+  EXPECT_FALSE(IsThere());
+}
+
+TEST_F(Notaries, OneThatNobodyHearsLosesItsSeat) {
+  world.datagrams().detain = [host = others[0]->host](const Process& from, const Process& /*to*/) {
+    return from.host() == host ? Duration::max() : Duration{};
+  };
+  world.RunFor(5s);
+  EXPECT_THAT(scenario.Notaries(), testing::AllOf(testing::SizeIs(3), Not(Contains(others[0]))));
+  Fetch(chunk);
+  EXPECT_TRUE(IsThere());
   EXPECT_EQ(Finish(), "");
 }
 
@@ -276,26 +144,6 @@ TEST_F(Notaries, TwoThatStopInGoodOrderLeaveNothingToWaitFor) {
   EXPECT_LT(Write(box), 100ms);
   for (Machine* notary : others) notary->dead = false;
   EXPECT_EQ(ReadAndFinish(), "");
-}
-
-// No note gets through, and the second reader does not hear the committer's own notary.
-TEST_F(Notaries, AWriteThatOneReaderHasSeenIsSeenByTheNext) {
-  const Box box = ChunkOf(committer);
-  User& first = scenario.AddUser("first");
-  scenario.Hold(IsNote);
-  Silence(committer);
-  const std::vector<Box> boxes(8, declared = box);
-  ASSERT_TRUE(ahead->Declare(boxes, reader->process.Now()).ok());
-  world.RunFor(20ms);
-  const Future<Status> write = scenario.Write(writer, box);
-  for (std::size_t i = 0; i < boxes.size(); ++i) {
-    world.RunFor(400ms);
-    EXPECT_EQ(scenario.Await(scenario.Read(first, box)).message(), "");
-    EXPECT_EQ(scenario.Await(StartNext()).message(), "");
-  }
-  scenario.Release();
-  EXPECT_EQ(scenario.Await(write).message(), "");
-  EXPECT_EQ(Finish(), "");
 }
 
 TEST_F(Notaries, OneThatMissedTheNoteMisleadsNobody) {
@@ -483,99 +331,6 @@ TEST_F(Notaries, ANewPanelDoesNotSpeakForCellsFromBeforeIt) {
   EXPECT_TRUE(IsThere());
   ahead = old;
   EXPECT_EQ(ReadAndFinish(), "");
-}
-
-TEST_F(Notaries, AReplacementElsewhereDoesNotProveThatAPausedOneHasEnded) {
-  const Box box = ChunkAwayFrom(others);
-  Fetch(box);
-  world.Run(scenario.testbed.Flush());
-  const std::vector<Process*> paused{&reader->process, others[0]->process, others[1]->process};
-  for (Process* each : paused) each->Freeze();
-  world.RunFor(3s);
-  scenario.cluster.node_options().id = NodeId(others[0]->index + 1);
-  scenario.cluster.AddMachine();
-  scenario.AwaitRecord(&pb::Record::has_register_member);
-  const Future<Status> write = scenario.Write(writer, box);
-  world.RunFor(10s);
-  Maroon(others);
-  Silence(committer);
-  for (Process* each : paused) each->Resume();
-  EXPECT_TRUE(IsThere());
-  EXPECT_FALSE(write.ready()) << "so those cells were old";
-}
-
-TEST_F(Notaries, ThoseThatAreCutOffFallSilentBeforeAnOperatorTakesThemForDead) {
-  const Box box = ChunkAwayFrom(others);
-  Fetch(box);
-  reader->process.Freeze();
-  Maroon(others);
-  Silence(committer);
-  world.RunFor(6s);
-  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
-  Write(box);
-  reader->process.Resume();
-  EXPECT_EQ(ReadAndFinish(), "");
-}
-
-TEST_F(Notaries, AFalseWordOfAnOperatorJustAfterACutMisleadsNobody) {
-  const Box box = ChunkAwayFrom(others);
-  Fetch(box);
-  reader->process.Freeze();
-  Maroon(others);
-  Silence(committer);
-  world.RunFor(2s);
-  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
-  Write(box);
-  reader->process.Resume();
-  EXPECT_EQ(ReadAndFinish(), "");
-}
-
-// The original's clock stands still meanwhile, and a second notary hears only the reader.
-TEST_F(Notaries, AFalseWordOfACloneMisleadsNobody) {
-  const Box box = ChunkAwayFrom(others);
-  Fetch(box);
-  Machine& original = *others[0];
-  for (Process* each : {&reader->process, original.process}) each->Freeze();
-  scenario.cluster.node_options().id = NodeId(original.index + 1);
-  Machine& clone = scenario.cluster.AddMachine();
-  scenario.cluster.Kill(clone, 1ms);
-  clone.dir = original.dir;
-  clone.disk.Restore(original.disk.Copy());
-  Maroon(others);
-  Silence(committer);
-  EXPECT_LT(Write(box), 10s);
-  for (Process* each : {&reader->process, original.process}) each->Resume();
-  EXPECT_FALSE(IsThere());
-}
-
-TEST_F(Notaries, ThoseThatWereTakenForDeadComeBackAndMisleadNobody) {
-  const Box box = ChunkAwayFrom(others);
-  Fetch(box);
-  reader->process.Freeze();
-  for (Machine* notary : others) notary->process->Pause();
-  Silence(committer);
-  world.RunFor(6s);
-  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
-  Write(box);
-  for (Machine* notary : others) notary->process->Resume();
-  world.RunFor(1s);
-  reader->process.Resume();
-  EXPECT_EQ(ReadAndFinish(), "");
-}
-
-// Of the old panel, one has been replaced and one misses the overwrite. Neither hears of the log.
-TEST_F(Notaries, AnOldPanelKnowsThatItWasReplaced) {
-  const Box box = ChunkAwayFrom(others);
-  Fetch(box);
-  Silence(committer);
-  Lag(others);
-  pb::AdminRequest drain;
-  drain.set_drain(others[0]->index + 1);
-  admin.caller().Tell<AdminMethod>(committer->address, drain);
-  scenario.AwaitRecord(&pb::Record::has_panel);
-  Maroon(others);
-  EXPECT_LT(Write(box), 1s);
-  EXPECT_FALSE(IsThere());
 }
 
 TEST_F(Notaries, ANoteWhoseBatchNeverLandsCostsBarriersOnlyUntilTheNextRecord) {

@@ -18,9 +18,14 @@ constexpr int kLooksPerTimeout = 20;
 Task<> PanelKeeper::Run() {
   const LogState& state = log_.state();
   const Duration tick = options_.failure_timeout / kLooksPerTimeout;
-  for (Version tended_for{};; co_await log_.NextBatch(Now() + tick)) {
+  Scope listening;
+  listening.Spawn(hearing_.Run());
+  const auto causes = [&] {
+    return std::tuple(state.map_version, state.panel.since(), state.level, hearing_.deaf());
+  };
+  for (decltype(causes()) tended_for;; co_await log_.NextBatch(Now() + tick)) {
     while (!log_.IsCommitter() || state.level < Level::kRelease05) co_await log_.NextBatch();
-    const Version changed = std::max(state.map_version, Version{state.panel.since()});
+    const auto changed = causes();
     if (changed == tended_for && notes_.trouble().ok() && !state.panel.dismissed()) continue;
     if (co_await Tend()) {
       tended_for = changed;
@@ -30,19 +35,12 @@ Task<> PanelKeeper::Run() {
   }
 }
 
-bool PanelKeeper::Runs(const pb::Notary& seat) const {
-  const NodeEntry& node = log_.state().nodes.at(NodeId{seat.node()});
-  return log_.state().InGoodStanding(node.member) &&
-         node.registration.notary().token() == seat.token();
-}
-
-// The log keeps the heirs' word, since they may themselves be gone once the panel has faded.
-Task<Status> PanelKeeper::Dismiss() {
-  if (log_.state().panel.dismissed() && notes_.with_new_heirs().empty()) co_return Status();
+// The log keeps each word, since whoever gave it may be gone once the panel has faded.
+Task<Status> PanelKeeper::Dismiss(std::vector<std::uint64_t> said_ended) {
+  if (log_.state().panel.dismissed() && said_ended.empty()) co_return Status();
   pb::Record record;
   record.mutable_dismiss()->set_panel(log_.state().panel.id());
-  for (const std::uint64_t token : notes_.with_new_heirs())
-    record.mutable_dismiss()->add_with_heirs(token);
+  record.mutable_dismiss()->mutable_said_ended()->Assign(said_ended.begin(), said_ended.end());
   co_return (co_await appender_.Append(std::move(record))).status();
 }
 
@@ -51,19 +49,23 @@ Task<bool> PanelKeeper::Tend() {
   const pb::Panel& seated_panel = log_.state().panel;
   if (!notes_.trouble().ok()) {
     // At once, so that it has faded by the time that a machine has rebooted.
-    if (!std::ranges::all_of(seated_panel.seats(), std::bind_front(&PanelKeeper::Runs, this)))
-      (void)co_await Dismiss();
+    if (!std::ranges::all_of(seated_panel.seats(),
+                             std::bind_front(SeatRuns, std::cref(log_.state()))))
+      (void)co_await Dismiss(notes_.with_new_heirs());
     if (!(co_await notes_.Check()).ok()) co_return false;
   }
-  const std::vector<pb::Notary> seats = ChooseNotaries(log_.state());
+  const std::vector<pb::Notary> seats = ChooseNotaries(log_.state(), hearing_.deaf());
+  const bool unanimous = log_.state().level >= Level::kRelease06;
   const auto stays = [](const pb::Notary& chosen, const pb::Notary& seated) {
     return chosen.token() == seated.token() && !seated.ended();
   };
-  if (!seated_panel.dismissed() && std::ranges::equal(seats, seated_panel.seats(), stays))
+  if (!seated_panel.dismissed() && (seats.empty() || seated_panel.unanimous() == unanimous) &&
+      std::ranges::equal(seats, seated_panel.seats(), stays))
     co_return true;
   pb::Record record;
   pb::Panel& panel = *record.mutable_panel();
   panel.mutable_seats()->Assign(seats.begin(), seats.end());
+  panel.set_unanimous(unanimous);
   panel.set_id(seats.empty() ? 0 : runtime_.Random() | 1U);
   if (!(co_await notes_.Check()).ok()) co_return false;
   if (!co_await notes_.AllAnswer(panel) || !log_.IsCommitter()) co_return false;
@@ -76,21 +78,14 @@ Task<bool> PanelKeeper::Tend() {
 
 Task<Status> PanelKeeper::DeclareDead(NodeId id) {
   const pb::Panel& panel = log_.state().panel;
-  for (;; co_await Sleep(options_.failure_timeout / kLooksPerTimeout)) {
-    const auto seat = std::ranges::find(panel.seats(), Raw(id), &pb::Notary::node);
-    if (seat == panel.seats().end() || seat->ended()) co_return Status();
-    if (Runs(*seat)) {
-      co_return Error(Code::kInvalidArgument,
-                      "node {} is not dead, as far as the cluster has noticed; see `upwell status`",
-                      Raw(id));
-    }
-    if (notes_.PanelHasFaded()) {
-      pb::Record record;
-      record.set_notary_ended(seat->token());
-      co_return (co_await appender_.Append(std::move(record))).status();
-    }
-    UPWELL_CO_TRY(co_await Dismiss());
+  const auto seat = std::ranges::find(panel.seats(), Raw(id), &pb::Notary::node);
+  if (seat == panel.seats().end() || seat->ended() || seat->said_ended()) co_return Status();
+  if (SeatRuns(log_.state(), *seat)) {
+    co_return Error(Code::kInvalidArgument,
+                    "node {} is not dead, as far as the cluster has noticed; see `upwell status`",
+                    Raw(id));
   }
+  co_return co_await Dismiss(std::vector(1, seat->token()));
 }
 
 }  // namespace upwell

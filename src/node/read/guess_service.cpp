@@ -44,7 +44,8 @@ void GuessService::Attest(const pb::ReadRequest& request, pb::ReadResponse& resp
   response.set_panel(state.panel.id());
   response.set_settled_steps(Sabotaged("attest-new-steps") ? INT64_MAX : SettledSteps(*array));
   response.set_breadth(BreadthOf(*array));
-  if (request.known_panel() != state.panel.id()) *response.mutable_card() = notary_.MakeCard();
+  if (request.known_panel() != state.panel.id())
+    *response.mutable_card() = notary_.MakeCard(state.panel);
 }
 
 void GuessService::Qualify(const ReadPlan& plan, pb::ReadResponse& response) const {

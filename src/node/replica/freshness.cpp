@@ -15,7 +15,7 @@ Task<> Freshness::Run() {
     } else if (named.seats().empty()) {
       panel_.reset();
     } else {
-      panel_ = co_await caller_.Find(notary_.MakeCard());
+      panel_ = co_await caller_.Find(notary_.MakeCard(named));
       heard_at_ = Now();
     }
   }

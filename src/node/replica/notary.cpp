@@ -74,11 +74,11 @@ std::uint64_t Notary::End() {
   return token_;
 }
 
-pb::PanelCard Notary::MakeCard() const {
+pb::PanelCard Notary::MakeCard(const pb::Panel& panel) const {
   const LogState& state = log_.state();
   pb::PanelCard card;
-  card.set_id(state.panel.id());
-  for (const pb::Notary& notary : state.panel.seats()) {
+  card.set_id(panel.id());
+  for (const pb::Notary& notary : panel.seats()) {
     pb::PanelCard::Seat& seat = *card.add_seats();
     seat.set_token(notary.token());
     seat.set_address(state.AddressOf(NodeId{notary.node()}));

@@ -39,8 +39,8 @@ class Notary {
   std::uint64_t End();
   std::uint64_t token() const { return token_; }
 
-  // Of the log's present panel, with a new key.
-  pb::PanelCard MakeCard() const;
+  // With a new key. The seats must be of nodes that the log knows.
+  pb::PanelCard MakeCard(const pb::Panel& panel) const;
 
   Answered<NoteMethod> Note(const pb::NoteRequest& request);
 

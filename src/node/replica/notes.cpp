@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "base/sabotage.h"
 #include "base/scope.h"
 #include "base/status.h"
@@ -49,58 +51,83 @@ bool Notes::PanelHasFaded() {
   return Now() >= faded_at_;
 }
 
-// A notary that has ended misleads no reader, so it is as good as one that has the note. An heir
-// may be the clone of a machine that still runs, so its word counts only once the panel has faded.
+// A notary that has ended misleads no reader, so it is as good as one that has the note. A
+// successor may run in a clone of its machine's memory, and a word may be false. Those count once
+// the panel has faded, which it has if a single seat's clock has run.
+bool Notes::Tally::Suffices(const pb::Panel& panel, bool has_faded) const {
+  const int quorum = NoteQuorum(panel);
+  if (sure >= quorum || sure + successors == panel.seats_size()) return true;
+  return has_faded && sure + successors + words >= quorum &&
+         (sure + successors > 0 || unheard.empty() || Sabotaged("take-one-word"));
+}
+
 Task<Status> Notes::Deliver(pb::NoteRequest note) {
   const pb::Panel panel = log_.state().panel;
   const bool has_faded = PanelHasFaded();
-  int lacking = Sabotaged("note-at-one-notary") ? std::min(panel.seats_size(), 1)
-                                                : NoteQuorum(panel.seats_size());
-  int heirs = 0;
-  std::size_t under_way = 0;
-  std::vector<std::uint32_t> unheard;
+  Tally tally;
+  int under_way = 0;
+  int running = 0;  // Of those.
   std::vector<std::uint64_t> with_new_heirs;
   Signal answered;
-  const auto tell = [&](const pb::Notary& seat) -> Task<> {
+  const auto tell = [&](const pb::Notary& seat, int runs) -> Task<> {
     const auto answer = co_await Tell(seat, note);
-    const bool from_heir = answer.ok() && answer->from() == pb::NoteResponse::HEIR;
-    if (from_heir && !seat.has_heir()) with_new_heirs.push_back(seat.token());
-    if (!answer.ok() && !seat.has_heir()) {
-      unheard.push_back(seat.node());
-    } else if ((from_heir || !answer.ok()) && !has_faded) {
-      ++heirs;
+    if (answer.ok() && answer->from() == pb::NoteResponse::NOTARY) {
+      ++tally.sure;
+    } else if (answer.ok() && answer->from() == pb::NoteResponse::SUCCESSOR) {
+      ++tally.successors;
+    } else if (answer.ok() || seat.said_ended()) {
+      ++tally.words;
+      if (!seat.said_ended()) with_new_heirs.push_back(seat.token());
     } else {
-      --lacking;
+      tally.unheard.push_back(seat);
     }
     --under_way;
+    running -= runs;
     answered.NotifyAll();
   };
   Scope calls;
   for (const pb::Notary& seat : panel.seats()) {
-    if (seat.ended() || (seat.has_heir() && has_faded)) {
-      --lacking;
+    if (seat.ended()) {
+      ++tally.sure;
     } else {
+      const int runs = SeatRuns(log_.state(), seat) ? 1 : 0;
       ++under_way;
-      calls.Spawn(tell(seat));
+      running += runs;
+      calls.Spawn(tell(seat, runs));
     }
   }
-  while (lacking > 0 && under_way > 0) co_await answered.Wait();
+  // A machine that goes back with its memory forgets a note, so half of the seats get it if they
+  // can.
+  const auto is_done = [&] {
+    return tally.sure >= NoteQuorum(panel) &&
+           (2 * tally.sure >= panel.seats_size() || running == 0);
+  };
+  while (!is_done() && under_way > 0) co_await answered.Wait();
   with_new_heirs_ = with_new_heirs;
-  if (lacking <= 0) co_return trouble_ = {};
-  if (heirs >= lacking) {
+  if (is_done() || tally.Suffices(panel, has_faded)) co_return trouble_ = {};
+  if (tally.Suffices(panel, true)) {
     troubled_since_ = MonotonicTime::min();  // No return of a node will end it sooner.
     co_return trouble_ = {Code::kUnavailable,
                           "overwrites, drops, deletions and revocations wait a few seconds, until "
                           "the notaries from before a reboot have surely fallen silent"};
   }
   if (trouble_.ok()) troubled_since_ = Now();
-  std::ranges::sort(unheard);
-  co_return trouble_ =
-      Error(Code::kUnavailable,
-            "overwrites, drops, deletions and revocations wait, since the notaries of nodes {} "
-            "do not answer. Start them, or if they will never run again, say so with `upwell "
-            "drain --dead {}`",
-            fmt::join(unheard, " and "), fmt::join(unheard, " "));
+  co_return trouble_ = ExplainSilence(tally.unheard);
+}
+
+Status Notes::ExplainSilence(const std::vector<pb::Notary>& unheard) const {
+  std::set<std::uint32_t> nodes;
+  for (const pb::Notary& seat : unheard) nodes.insert(seat.node());
+  const bool one_runs = std::ranges::any_of(
+      unheard, [&](const pb::Notary& seat) { return SeatRuns(log_.state(), seat); });
+  const std::string remedy = fmt::format(
+      ". Start them. If they, or what they replaced, will never run again, say so with `upwell "
+      "drain --dead {}`",
+      fmt::join(nodes, " "));
+  return Error(Code::kUnavailable,
+               "overwrites, drops, deletions and revocations wait, since the notaries of nodes {} "
+               "do not answer{}",
+               fmt::join(nodes, " and "), one_runs ? "" : remedy);
 }
 
 Task<Result<pb::NoteResponse>> Notes::Tell(pb::Notary seat, pb::NoteRequest note) {

@@ -29,8 +29,7 @@ class Notes {
   // Whether all of a future panel answer.
   Task<bool> AllAnswer(pb::Panel panel);
 
-  // Whether the log's panel is dismissed, and has had time to fall silent since this first saw so.
-  bool PanelHasFaded();
+  const Notary& own() const { return own_; }
 
   // Tokens of those whose heirs the last note or check heard, and the log did not know of.
   const std::vector<std::uint64_t>& with_new_heirs() const { return with_new_heirs_; }
@@ -41,7 +40,20 @@ class Notes {
   Status LastingTrouble() const;
 
  private:
+  // What has come of a note, by seats.
+  struct Tally {
+    bool Suffices(const pb::Panel& panel, bool has_faded) const;
+
+    int sure = 0;  // It has the note, or has logged its own end.
+    int successors = 0;
+    int words = 0;  // An heir or an operator says that it has ended.
+    std::vector<pb::Notary> unheard;
+  };
+
+  // Whether the log's panel is dismissed, and has had time to fall silent since this first saw so.
+  bool PanelHasFaded();
   Task<Status> Deliver(pb::NoteRequest note);
+  Status ExplainSilence(const std::vector<pb::Notary>& unheard) const;
   Task<Result<pb::NoteResponse>> Tell(pb::Notary seat, pb::NoteRequest note);
 
   const LogView& log_;

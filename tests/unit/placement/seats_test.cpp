@@ -134,7 +134,14 @@ TEST_F(PanelSeats, AreRefusedToANotaryThatHasSinceRestartedOrBeenExpelled) {
 }
 
 TEST(Quorums, OfReadsAndNotesAlwaysMeet) {
-  for (int seats = 1; seats < 10; ++seats) EXPECT_GT(ReadQuorum(seats) + NoteQuorum(seats), seats);
+  pb::Panel panel;
+  for (int seats = 1; seats < 10; ++seats) {
+    panel.add_seats();
+    for (const bool unanimous : {false, true}) {
+      panel.set_unanimous(unanimous);
+      EXPECT_GT((unanimous ? seats : seats / 2 + 1) + NoteQuorum(panel), seats);
+    }
+  }
 }
 
 }  // namespace

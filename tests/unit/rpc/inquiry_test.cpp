@@ -44,9 +44,10 @@ class InquiryTest : public testing::Test, private DatagramSocket {
   bool Receive(std::span<std::byte> /*datagram*/) override { return false; }
 };
 
-TEST_F(InquiryTest, AQuorumConfirmsOnlyItsPanelAndStepsFromItsHighestMarkOn) {
+TEST_F(InquiryTest, TheWholePanelConfirmsOnlyItsPanelAndStepsFromItsHighestMarkOn) {
   const Testimony& said = inquiry_.testimony();
   EXPECT_FALSE(IsDoneAfter(AnswerOf(3, 20)));
+  EXPECT_FALSE(IsDoneAfter(AnswerOf(2)));
   EXPECT_FALSE(said.Confirms(kPanel, Version{20}, kSteps));
   EXPECT_FALSE(said.Confirms(0, Version{20}, kSteps));
   EXPECT_TRUE(IsDoneAfter(AnswerOf(1, 10)));
@@ -59,17 +60,18 @@ TEST_F(InquiryTest, AQuorumConfirmsOnlyItsPanelAndStepsFromItsHighestMarkOn) {
 }
 
 TEST_F(InquiryTest, ANotaryThatAnswersAgainCountsOnce) {
+  EXPECT_FALSE(IsDoneAfter(AnswerOf(3)));
   for (const std::uint64_t mark : {0, 0, 1}) EXPECT_FALSE(IsDoneAfter(AnswerOf(1, mark)));
 }
 
 TEST_F(InquiryTest, AStrangerAndAnEchoOfTheQuestionDoNotCount) {
-  EXPECT_FALSE(IsDoneAfter(AnswerOf(1)));
+  for (const std::uint64_t token : {1, 3}) EXPECT_FALSE(IsDoneAfter(AnswerOf(token)));
   EXPECT_FALSE(IsDoneAfter(AnswerOf(4)));
   EXPECT_FALSE(IsDoneAfter(sent_.back()));
 }
 
 TEST_F(InquiryTest, AnAnswerToAnotherQuestionDoesNotCount) {
-  EXPECT_FALSE(IsDoneAfter(AnswerOf(1)));
+  for (const std::uint64_t token : {1, 3}) EXPECT_FALSE(IsDoneAfter(AnswerOf(token)));
   NotaryDatagram old = AnswerOf(2);
   --old.nonce;
   old.Seal(question_.panel->card.key());
@@ -79,7 +81,7 @@ TEST_F(InquiryTest, AnAnswerToAnotherQuestionDoesNotCount) {
 }
 
 TEST_F(InquiryTest, AnAnswerWithAnotherKeyOrAnyBitChangedLeavesNoTrace) {
-  EXPECT_FALSE(IsDoneAfter(AnswerOf(1)));
+  for (const std::uint64_t token : {1, 3}) EXPECT_FALSE(IsDoneAfter(AnswerOf(token)));
   for (const std::string& key : {NotaryKeys("secret").KeyOf(6), NotaryKeys("other").KeyOf(5), {}}) {
     NotaryDatagram forged = AnswerOf(2);
     forged.Seal(key);
@@ -101,7 +103,7 @@ TEST_F(InquiryTest, IsSentAgainLessAndLessOften) {
 
 TEST_F(InquiryTest, LostTriesDoNotPassForALongRoundTrip) {
   inquiry_.Send(MonotonicTime(500ms));
-  for (const std::uint64_t token : {1, 2}) inquiry_.Hear(AnswerOf(token), MonotonicTime(501ms));
+  for (const std::uint64_t token : {1, 2, 3}) inquiry_.Hear(AnswerOf(token), MonotonicTime(501ms));
   EXPECT_TRUE(question_.panel->answers());
   EXPECT_LT(question_.panel->round_trip.load(), 2ms);
 }

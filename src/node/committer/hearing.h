@@ -1,0 +1,34 @@
+// Finds notaries that run, but whose answers are lost or late. One such slows every read.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "node/replica/notary.h"
+#include "rpc/notary_caller.h"
+
+namespace upwell {
+
+class Hearing {
+ public:
+  Hearing(const LogView& log, Runtime& runtime, const Notary& own)
+      : log_(log), own_(own), caller_(runtime) {}
+
+  // Idle while another node is the committer.
+  Task<> Run();
+
+  // Their tokens. One leaves it once it has answered for a while.
+  const std::set<std::uint64_t>& deaf() const { return deaf_; }
+
+ private:
+  Task<> AskEach();
+  Task<bool> Hears(const pb::Notary& notary);
+
+  const LogView& log_;
+  const Notary& own_;
+  NotaryCaller caller_;
+  std::set<std::uint64_t> deaf_;
+  std::map<std::uint64_t, int> doubts_;  // By token: the rounds in a row that went against `deaf_`.
+};
+
+}  // namespace upwell

@@ -1,0 +1,248 @@
+// Panels that no note can reach, and words about them that may be false. CMakeLists.txt names the
+// deliberate bugs that the stories must catch.
+#include <gmock/gmock.h>
+
+#include "scenarios/court.h"
+
+namespace upwell::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+class WholePanel : public testing::Test, protected Court {
+ protected:
+  WholePanel() : Court(Scenario::Nodes(7), "", 1, /*sits=*/false) {}
+};
+
+TEST_F(WholePanel, WithAllOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWord) {
+  const Box box = ChunkAwayFrom(others);
+  world.Run(scenario.testbed.Flush());
+  EXPECT_THAT(DeclareDead(others[0]).message(), HasSubstr("is not dead"));
+  for (Machine* notary : others) scenario.cluster.PowerOff(*notary, 1h);
+  const Future<Status> overwrite = scenario.Write(scenario.AddUser("editor"), box);
+  world.RunFor(6s);
+  ASSERT_TRUE(world.Run(admin.RefreshMap()).ok());
+
+  const Duration began = world.now();
+  Edit(edit::CreateGroup{"new"});
+  Edit(edit::SetAttributes{.array = scenario.array.id, .set = {{"units", "1"}}});
+  Edit(edit::Publish{scenario.array.id, 0, 2});
+  EXPECT_LT(world.now() - began, 50ms);
+  EXPECT_EQ(Append().message(), "");
+  EXPECT_LT(LongestRead(box, 1s), 25ms);
+  EXPECT_FALSE(overwrite.ready());
+  const std::string remedy = fmt::format("upwell drain --dead {} {} {}", others[0]->index + 1,
+                                         others[1]->index + 1, others[2]->index + 1);
+  EXPECT_THAT(InStatus(&NodeStatus::problems), Contains(HasSubstr(remedy)));
+
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  EXPECT_EQ(scenario.Await(overwrite).message(), "");
+  world.RunFor(1s);
+  EXPECT_EQ(scenario.Notaries().size(), 3);
+  EXPECT_EQ(Finish(), "");
+}
+
+TEST_F(WholePanel, TheReturnOfOneEndsThatWait) {
+  const Box box = ChunkAwayFrom(others);
+  scenario.cluster.PowerOff(*others[0], 1h);
+  scenario.cluster.PowerOff(*others[1], 1h);
+  scenario.cluster.Kill(*others[2], 5s);
+  EXPECT_THAT(Write(box), testing::AllOf(testing::Gt(5s), testing::Lt(8s)));
+  EXPECT_EQ(Finish(), "");
+}
+
+// No note gets through.
+TEST_F(WholePanel, AWriteThatOneReaderHasSeenIsSeenByTheNext) {
+  const Box box = ChunkOf(committer);
+  User& first = scenario.AddUser("first");
+  scenario.Hold(IsNote);
+  const std::vector<Box> boxes(8, declared = box);
+  ASSERT_TRUE(ahead->Declare(boxes, reader->process.Now()).ok());
+  world.RunFor(20ms);
+  const Future<Status> write = scenario.Write(writer, box);
+  for (std::size_t i = 0; i < boxes.size(); ++i) {
+    world.RunFor(400ms);
+    EXPECT_EQ(scenario.Await(scenario.Read(first, box)).message(), "");
+    EXPECT_EQ(scenario.Await(StartNext()).message(), "");
+  }
+  scenario.Release();
+  EXPECT_EQ(scenario.Await(write).message(), "");
+  EXPECT_EQ(Finish(), "");
+}
+
+TEST_F(WholePanel, AReplacementElsewhereDoesNotProveThatAPausedOneHasEnded) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  world.Run(scenario.testbed.Flush());
+  const std::vector<Process*> paused{&reader->process, others[0]->process, others[1]->process,
+                                     others[2]->process};
+  for (Process* each : paused) each->Freeze();
+  world.RunFor(3s);
+  scenario.cluster.node_options().id = NodeId(others[0]->index + 1);
+  scenario.cluster.AddMachine();
+  scenario.AwaitRecord(&pb::Record::has_register_member);
+  const Future<Status> write = scenario.Write(writer, box);
+  world.RunFor(10s);
+  Maroon(others);
+  for (Process* each : paused) each->Resume();
+  EXPECT_TRUE(IsThere());
+  EXPECT_FALSE(write.ready()) << "so those cells were old";
+}
+
+TEST_F(WholePanel, ThoseThatAreCutOffFallSilentBeforeAnOperatorTakesThemForDead) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  reader->process.Freeze();
+  Maroon(others);
+  world.RunFor(6s);
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  Write(box);
+  reader->process.Resume();
+  EXPECT_EQ(ReadAndFinish(), "");
+}
+
+TEST_F(WholePanel, AFalseWordOfAnOperatorJustAfterACutMisleadsNobody) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  reader->process.Freeze();
+  Maroon(others);
+  world.RunFor(2s);
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  Write(box);
+  reader->process.Resume();
+  EXPECT_EQ(ReadAndFinish(), "");
+}
+
+// The clocks of two originals stand still meanwhile, and the third hears only the reader.
+TEST_F(WholePanel, AFalseWordOfACloneMisleadsNobody) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  const std::vector<Process*> paused{&reader->process, others[0]->process, others[1]->process};
+  for (Process* each : paused) each->Freeze();
+  for (const Machine* original : others) {
+    scenario.cluster.node_options().id = NodeId(original->index + 1);
+    Machine& clone = scenario.cluster.AddMachine();
+    scenario.cluster.Kill(clone, 1ms);
+    clone.dir = original->dir;
+    clone.disk.Restore(original->disk.Copy());
+  }
+  Maroon(others);
+  EXPECT_LT(Write(box), 10s);
+  for (Process* each : paused) each->Resume();
+  EXPECT_FALSE(IsThere());
+}
+
+TEST_F(WholePanel, WordsAboutMostOfItsSeatsAreNotEnough) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  reader->process.Freeze();
+  for (Machine* notary : others) notary->process->Freeze();
+  Maroon(others);
+  world.RunFor(6s);
+  for (const Machine* notary : {others[0], others[1]}) EXPECT_EQ(DeclareDead(notary).message(), "");
+  const Future<Status> write = scenario.Write(writer, box);
+  world.RunFor(10s);
+  reader->process.Resume();
+  for (Machine* notary : others) notary->process->Resume();
+  EXPECT_TRUE(IsThere());
+  EXPECT_FALSE(write.ready()) << "so those cells were old";
+}
+
+TEST_F(WholePanel, ThoseThatWereTakenForDeadComeBackAndMisleadNobody) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  reader->process.Freeze();
+  for (Machine* notary : others) notary->process->Pause();
+  world.RunFor(6s);
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  Write(box);
+  for (Machine* notary : others) notary->process->Resume();
+  world.RunFor(1s);
+  reader->process.Resume();
+  EXPECT_EQ(ReadAndFinish(), "");
+}
+
+// Its seats have all been replaced, and miss the overwrite. None hears of the log.
+TEST_F(WholePanel, AnOldPanelKnowsThatItWasReplaced) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  Lag(others);
+  pb::AdminRequest drain;
+  drain.set_drain(others[0]->index + 1);
+  for (const Machine* notary : {others[1], others[2]}) drain.add_drain_with(notary->index + 1);
+  admin.caller().Tell<AdminMethod>(committer->address, drain);
+  const auto is_old = [&](const pb::Notary& seat) {
+    return std::ranges::count(others, static_cast<int>(seat.node()) - 1, &Machine::index) > 0;
+  };
+  scenario.AwaitRecord([&](const pb::Record& record) {
+    return record.has_panel() && std::ranges::none_of(record.panel().seats(), is_old);
+  });
+  Maroon(others);
+  EXPECT_LT(Write(box), 1s);
+  EXPECT_FALSE(IsThere());
+}
+
+// During an upgrade, readers of 0.5.0 make do with most of its seats, so a note needs most too.
+class PanelOfLevel5 : public testing::Test, protected Court {
+ protected:
+  static NodeOptions OldNodes() {
+    NodeOptions options = Scenario::Nodes(7);
+    options.release = {.level = Level::kRelease05};
+    return options;
+  }
+  PanelOfLevel5() : Court(OldNodes()) {}
+};
+
+TEST_F(PanelOfLevel5, WithMostOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWord) {
+  const Box box = ChunkAwayFrom(others);
+  world.Run(scenario.testbed.Flush());
+  EXPECT_THAT(DeclareDead(others[0]).message(), HasSubstr("is not dead"));
+  for (Machine* notary : others) scenario.cluster.PowerOff(*notary, 1h);
+  const Future<Status> overwrite = scenario.Write(scenario.AddUser("editor"), box);
+  world.RunFor(6s);
+  ASSERT_TRUE(world.Run(admin.RefreshMap()).ok());
+
+  const Duration began = world.now();
+  Edit(edit::CreateGroup{"new"});
+  Edit(edit::SetAttributes{.array = scenario.array.id, .set = {{"units", "1"}}});
+  Edit(edit::Publish{scenario.array.id, 0, 2});
+  EXPECT_LT(world.now() - began, 50ms);
+  EXPECT_EQ(Append().message(), "");
+  EXPECT_LT(LongestRead(box, 1s), 25ms);
+  EXPECT_FALSE(overwrite.ready());
+  const std::string remedy =
+      fmt::format("upwell drain --dead {} {}", others[0]->index + 1, others[1]->index + 1);
+  EXPECT_THAT(InStatus(&NodeStatus::problems), Contains(HasSubstr(remedy)));
+
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  EXPECT_EQ(scenario.Await(overwrite).message(), "");
+  world.RunFor(1s);
+  EXPECT_EQ(scenario.Notaries().size(), 3);
+  EXPECT_EQ(Finish(), "");
+}
+
+TEST_F(PanelOfLevel5, TheReturnOfOneEndsThatWait) {
+  const Box box = ChunkAwayFrom(others);
+  scenario.cluster.PowerOff(*others[0], 1h);
+  scenario.cluster.Reboot(*others[1], 5s);
+  EXPECT_THAT(Write(box), testing::AllOf(testing::Gt(5s), testing::Lt(8s)));
+  EXPECT_EQ(Finish(), "");
+}
+
+TEST_F(PanelOfLevel5, IsReplacedOnceTheUpgradeIsOver) {
+  scenario.cluster.node_options().release = {};
+  for (Machine& machine : scenario.cluster.machines) {
+    machine.stop.Set(true);
+    scenario.AwaitWhole();
+    world.RunFor(5s);
+  }
+  std::vector<Machine*> two = scenario.Notaries();
+  two.pop_back();
+  const Box box = ChunkAwayFrom(two);
+  for (Machine* notary : two) scenario.cluster.PowerOff(*notary, 1h);
+  EXPECT_LT(Write(box), 5s);
+}
+
+}  // namespace
+}  // namespace upwell::sim
