@@ -88,8 +88,8 @@ inline choose_record() {
        next.token[n] = HAS(next.seats, n) * token[n]
 #endif
      }
-#if defined(BUG_shrink_the_panel_without_a_note)
-     disturbed = (panel.seats == 7 && next.seats == 3 && restarted == 0 -> 0 : 3)
+#if defined(BUG_grow_the_panel_without_a_note)
+     disturbed = (panel.seats == 3 && next.seats == 7 && restarted == 0 -> 0 : 3)
 #elif !defined(BUG_change_the_panel_without_a_note)
      disturbed = 3
 #endif

@@ -1,0 +1,42 @@
+# Two paused notaries confirmed old cells
+
+**Found by** a tester, which was a model, on real processes of 0.5.0. The manual admitted it, while the README said that the promises rest on no clock.
+
+**How it showed.** Two of the three notaries' machines were paused with their clocks. They were then declared dead, cloned, or outlived by `recover`, and a write was
+acknowledged. When they woke, they confirmed the cells from before it: 8 of 8 reads were stale. `status` had advised the `--dead`.
+
+**Cause.** A reader made do with two of three notaries, and words about two of three let a write go on. So the one notary that had the note was never asked.
+`--dead` was also logged as a proof, like a planned stop.
+
+## The fix
+
+A read needs every seat, so a note needs only one. Words count only if every seat has one and the panel has faded, and `--dead` is logged as a word.
+[The protocol](../docs/protocol.md#notaries) has the rules, and `Notes::Tally::Suffices` is their one copy. The design came from a model's review. We added these:
+
+- **Old readers.** A client of 0.5.0 takes two of three, which is unsafe once a note may reach only one. The card's fields have new numbers, so it sees no panel, and asks the nodes.
+  Padding the card with seats that never answer would have kept it quick, but is code only for old programs.
+- **Old nodes** read the panel from the log. So a note needs half of a panel that was seated below level 6, and the committer seats a new one when the level rises.
+- **A successor** has the notary's port on the same kernel, but a clone with memory has that too. One successor counts once the panel has faded. If every seat has one they count at
+  once, as after a kill of all nodes.
+- **A notary that is deaf or slow** would now send all reads through barriers for good. The committer asks each seat once a second, and unseats one that alone fails three times.
+  It cannot see a notary that only clients fail to reach.
+
+## What we did not build
+
+The design also had a reader distrust a panel after some seconds of silence by its own clock. That gains nothing: the reader then asks a node, which may be one of the woken ones,
+and that node asks the same panel.
+
+Words about only two seats, with the third merely silent, would have let a cluster go on by itself after a power cut from which one notary's machine does not return. But three paused machines
+and two clones would then give a stale read. We chose the wait.
+
+## What is left
+
+All seats are paused with stopped clocks, or cloned with their memory, and all are declared dead, replaced by clones or outlived by `recover`. The reader and all whom it asks have then seen nothing happen.
+Only a barrier for each read excludes that, and it makes the main job wait 30 times as long.
+
+## What it cost
+
+COST
+
+**Tests.** `Notaries.TwoWhoseClocksStoodStill…` and `tests/scenarios/lost_panel_test.cpp`. The planted bugs `hear-most-notaries` and `take-one-word` put the old rules back, and those stories then fail.
+The model in `tests/model` has both too.
