@@ -17,7 +17,7 @@ constexpr std::size_t kMaxLossesNamed = 16;
 
 // A note needs no answer from one that has ended.
 void ListNotaries(const LogState& state, pb::Voters& notaries) {
-  int needed = NoteQuorum(state.panel.seats_size());
+  int needed = NoteQuorum(state.panel);
   for (const pb::Notary& seat : state.panel.seats()) {
     const pb::Register& node = state.nodes.at(NodeId{seat.node()}).registration;
     if (seat.ended()) {
