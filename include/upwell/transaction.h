@@ -190,7 +190,8 @@ struct RankRun;
 // commit together. Any other process that has that key gets kAlreadyExists, or a run of its own.
 struct RankPart {
   // The same on all ranks, and new for each run of the program. Unless it is from
-  // `Cluster::NewKey`, it joins only the ranks of one process.
+  // `Cluster::NewKey`, it joins only the ranks of one launcher's job, or if there is no launcher,
+  // of one process.
   std::string key;
   std::uint64_t number = 0;  // Counts the run's collective writes.
   int rank = 0;
