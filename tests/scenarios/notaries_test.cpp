@@ -110,7 +110,8 @@ TEST_F(Notaries, OneThatNobodyHearsLosesItsSeat) {
     return from.host() == host ? Duration::max() : Duration{};
   };
   world.RunFor(5s);
-  EXPECT_THAT(scenario.Notaries(), testing::AllOf(testing::SizeIs(3), Not(Contains(others[0]))));
+  EXPECT_THAT(scenario.Notaries(),
+              testing::AllOf(testing::SizeIs(3), testing::Not(Contains(others[0]))));
   Fetch(chunk);
   EXPECT_TRUE(IsThere());
   EXPECT_EQ(Finish(), "");
