@@ -29,7 +29,7 @@ Status DismissPanel(LogState& state, const pb::Dismiss& dismiss) {
   if (state.panel.seats().empty() || state.panel.id() != dismiss.panel()) return {};
   state.panel.set_dismissed(true);
   for (pb::Notary& seat : *state.panel.mutable_seats()) {
-    if (std::ranges::count(dismiss.said_ended(), seat.token()) > 0) seat.set_said_ended(true);
+    if (std::ranges::count(dismiss.with_heirs(), seat.token()) > 0) seat.set_has_heir(true);
   }
   return {};
 }

@@ -41,7 +41,7 @@ Task<Status> PanelKeeper::Dismiss(std::vector<std::uint64_t> said_ended) {
   if (log_.state().panel.dismissed() && said_ended.empty()) co_return Status();
   pb::Record record;
   record.mutable_dismiss()->set_panel(log_.state().panel.id());
-  record.mutable_dismiss()->mutable_said_ended()->Assign(said_ended.begin(), said_ended.end());
+  record.mutable_dismiss()->mutable_with_heirs()->Assign(said_ended.begin(), said_ended.end());
   co_return (co_await appender_.Append(std::move(record))).status();
 }
 
@@ -80,7 +80,7 @@ Task<bool> PanelKeeper::Tend() {
 Task<Status> PanelKeeper::DeclareDead(NodeId id) {
   const pb::Panel& panel = log_.state().panel;
   const auto seat = std::ranges::find(panel.seats(), Raw(id), &pb::Notary::node);
-  if (seat == panel.seats().end() || seat->ended() || seat->said_ended()) co_return Status();
+  if (seat == panel.seats().end() || seat->ended() || seat->has_heir()) co_return Status();
   if (SeatRuns(log_.state(), *seat)) {
     co_return Error(Code::kInvalidArgument,
                     "node {} is not dead, as far as the cluster has noticed; see `upwell status`",

@@ -75,9 +75,9 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
       ++tally.sure;
     } else if (answer.ok() && answer->from() == pb::NoteResponse::SUCCESSOR) {
       ++tally.successors;
-    } else if (answer.ok() || seat.said_ended()) {
+    } else if (answer.ok() || seat.has_heir()) {
       ++tally.words;
-      if (!seat.said_ended()) with_new_heirs.push_back(seat.token());
+      if (!seat.has_heir()) with_new_heirs.push_back(seat.token());
     } else {
       tally.unheard.push_back(seat);
     }
