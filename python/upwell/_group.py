@@ -88,14 +88,20 @@ class Namespace:
             if session.snapshot is not None:
                 raise ValueError("a snapshot has no history; give at= to a live handle, alone")
             if (moment := find_moment(session, path, at)) is None:
-                return self.open(name).snapshot()
+                present = self.open(name).snapshot()
+                # Something may have been overwritten between the search and the snapshot.
+                if (moment := find_moment(session, path, at)) is None:
+                    return present
             session = replace(session, snapshot=session.client.open_moment(moment))
         session = replace(session, read_only=session.read_only or read_only, temporary=False)
         try:
             return Array(session, session.open_array(path))
         except NotFound:
             pass
-        return Group(session, Contents.fetch(session, path, levels=0).ref)
+        found = Contents.fetch(session, path, levels=0)
+        if found.lone:  # An array has just been given the name.
+            return Array(session, session.open_array(*found.arrays.values()))
+        return Group(session, found.ref)
 
     def list(self, *, hidden: bool = False) -> builtins.list[str]:
         """The names of all arrays below. Names that start with "." are hidden."""
@@ -144,7 +150,10 @@ class Namespace:
         self.delete(name)
 
     def __contains__(self, name: str) -> bool:
-        return exists(self._session, join(self._ref, name))
+        if (found := exists(self._session, join(self._ref, name))) or not self._ref:
+            return found
+        self._contents(levels=0)  # It raises if the group itself is gone.
+        return False
 
     def __iter__(self) -> Iterator[str]:
         """The names of the arrays and groups directly below."""
