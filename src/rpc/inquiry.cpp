@@ -44,6 +44,12 @@ void Inquiry::Hear(const NotaryDatagram& answer, MonotonicTime now) {
   }
   heard_.push_back(answer.token);
   testimony_.mark = std::max(testimony_.mark, answer.mark);
+  testimony_.straggler = 0;
+  for (const pb::PanelCard::Seat& seat : card.seats()) {
+    if (std::ssize(heard_) + 1 == card.seats_size() &&
+        std::ranges::count(heard_, seat.token()) == 0)
+      testimony_.straggler = seat.token();
+  }
   const int needed =
       Sabotaged("hear-most-notaries") ? card.seats_size() / 2 + 1 : card.seats_size();
   if (std::ssize(heard_) < needed && !Sabotaged("hear-one-notary")) return;

@@ -38,6 +38,7 @@ struct Testimony {
   std::uint64_t panel = 0;  // Zero until every seat has answered.
   Version mark{};
   Sketch chunks = {};
+  std::uint64_t straggler = 0;  // Its token, while just one seat has yet to answer.
 };
 
 // Reads no clock. Times say only when to send again.

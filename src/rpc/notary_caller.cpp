@@ -12,7 +12,10 @@ constexpr Duration kLeastPatience = 8ms;
 constexpr Duration kMostPatience = 200ms;
 constexpr int kPatienceInRoundTrips = 8;
 constexpr Duration kTrialTime = 1s;
-constexpr Duration kUsefulAnswerTime = 4 * kLeastPatience;  // A barrier seldom takes longer.
+// For the last seat, once all others have answered.
+constexpr Duration kLeastGrace = 2ms;
+constexpr Duration kStragglerTrialGap = 50ms;
+constexpr Duration kUsefulAnswerTime = 2 * kLeastPatience;  // A barrier seldom takes longer.
 // The name of a machine that is gone must not keep the others from being asked.
 constexpr Duration kLocateTime = 500ms;
 
@@ -34,7 +37,8 @@ Task<Testimony> NotaryCaller::Ask(Question question) {
   const Duration round_trip = question.panel->round_trip;
   if (round_trip == Duration{}) co_return Testimony{};
   const Testimony testimony = co_await Inquire(
-      question, std::clamp(kPatienceInRoundTrips * round_trip, kLeastPatience, kMostPatience));
+      question, std::clamp(kPatienceInRoundTrips * round_trip, kLeastPatience, kMostPatience),
+      std::max(kLeastGrace, 2 * round_trip));
   if (testimony.panel == 0) question.panel->round_trip = Duration{};
   co_return testimony;
 }
@@ -47,15 +51,17 @@ void NotaryCaller::Retry(const std::shared_ptr<const Panel>& panel) {
 
 Task<bool> NotaryCaller::Hears(pb::PanelCard card) {
   const Question question{co_await Find(std::move(card))};
-  co_return (co_await Inquire(question, kUsefulAnswerTime)).panel != 0;
+  co_return (co_await Inquire(question, kUsefulAnswerTime, kUsefulAnswerTime)).panel != 0;
 }
 
 Task<> NotaryCaller::Try(std::shared_ptr<const Panel> panel) {
   const Question question{panel};
-  if ((co_await Inquire(question, kTrialTime)).panel != 0) panel->next_trial = MonotonicTime::min();
+  const Testimony testimony = co_await Inquire(question, kTrialTime, kUsefulAnswerTime);
+  if (testimony.straggler != 0) panel->next_trial = Now() + kStragglerTrialGap;
+  if (testimony.panel != 0) panel->next_trial = MonotonicTime::min();
 }
 
-Task<Testimony> NotaryCaller::Inquire(Question question, Duration patience) {
+Task<Testimony> NotaryCaller::Inquire(Question question, Duration patience, Duration grace) {
   if (!socket_) {
     auto opened = runtime_.datagrams().Open(arrived_);
     if (!opened.ok()) co_return Testimony{};
@@ -69,7 +75,8 @@ Task<Testimony> NotaryCaller::Inquire(Question question, Duration patience) {
   Open open{Inquiry(question, *socket_, nonce, now)};
   open_[nonce] = &open;
   const absl::Cleanup closed = [&] { open_.erase(nonce); };
-  for (const MonotonicTime end = now + patience; !open.inquiry.done() && now < end; now = Now()) {
+  for (MonotonicTime end = now + patience; !open.inquiry.done() && now < end; now = Now()) {
+    if (open.inquiry.testimony().straggler != 0) end = std::min(end, now + grace);
     // A busy thread meets its timers before its sockets.
     if (!co_await open.answered.Wait(std::min(end, open.inquiry.Send(now)))) Drain();
   }
@@ -85,7 +92,8 @@ void NotaryCaller::Drain() {
     const auto open = open_.find(Inquiry::FirstNonce(answer.nonce));
     if (open == open_.end()) continue;
     open->second->inquiry.Hear(answer, Now());
-    if (open->second->inquiry.done()) open->second->answered.NotifyAll();
+    if (open->second->inquiry.done() || open->second->inquiry.testimony().straggler != 0)
+      open->second->answered.NotifyAll();
   }
 }
 

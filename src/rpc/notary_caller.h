@@ -32,7 +32,7 @@ class NotaryCaller {
     Signal answered = {};
   };
 
-  Task<Testimony> Inquire(Question question, Duration patience);
+  Task<Testimony> Inquire(Question question, Duration patience, Duration grace);
   Task<> Try(std::shared_ptr<const Panel> panel);
   Task<> Listen();
   void Drain();

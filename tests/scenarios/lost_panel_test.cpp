@@ -126,6 +126,7 @@ TEST_F(WholePanel, AFalseWordOfACloneMisleadsNobody) {
     scenario.cluster.Kill(clone, 1ms);
     clone.dir = original->dir;
     clone.disk.Restore(original->disk.Copy());
+    world.RunFor(2ms);
   }
   Maroon(others);
   EXPECT_LT(Write(box), 10s);

@@ -27,7 +27,7 @@ class Pauses : public testing::TestWithParam<int> {
   void TearDown() override { process->client = nullptr; }
 
   // They miss an overwrite, and for a moment after they wake they reach only each other. If they
-  // have most of the panel, the overwrite is refused.
+  // have the whole panel, the overwrite is refused.
   std::string ReadAfterPause(const std::vector<Process*>& paused) {
     std::vector<std::string> hosts{SimLogStore::kHost, "writer"};
     for (const Machine& machine : scenario.cluster.machines) hosts.push_back(machine.host);
@@ -43,7 +43,7 @@ class Pauses : public testing::TestWithParam<int> {
       }
     }
     EXPECT_EQ(scenario.Await(scenario.Write(writer, scenario.one_chunk)).code(),
-              seats < 2 ? Code::kOk : Code::kUnavailable);
+              seats < 3 ? Code::kOk : Code::kUnavailable);
     const Future<Status> read = scenario.Read(reader, scenario.one_chunk);
     for (Process* process : paused) process->Resume();
     scenario.world.RunFor(300ms);

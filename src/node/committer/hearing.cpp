@@ -13,7 +13,11 @@ constexpr int kRoundsUntilHeard = 10;  // Each new panel costs readers the cells
 
 Task<> Hearing::Run() {
   for (;; co_await Sleep(kHearingGap)) {
-    if (log_.IsCommitter()) co_await AskEach();
+    if (log_.IsCommitter() && (freshness_.IsSilent() || !deaf_.empty())) {
+      co_await AskEach();
+    } else {
+      doubts_.clear();
+    }
   }
 }
 

@@ -4,17 +4,17 @@
 #include <map>
 #include <set>
 
-#include "node/replica/notary.h"
+#include "node/replica/freshness.h"
 #include "rpc/notary_caller.h"
 
 namespace upwell {
 
 class Hearing {
  public:
-  Hearing(const LogView& log, Runtime& runtime, const Notary& own)
-      : log_(log), own_(own), caller_(runtime) {}
+  Hearing(const LogView& log, Runtime& runtime, const Notary& own, const Freshness& freshness)
+      : log_(log), own_(own), freshness_(freshness), caller_(runtime) {}
 
-  // Idle while another node is the committer.
+  // Idle while another node is the committer, or this node's reads find nothing amiss.
   Task<> Run();
 
   // Their tokens. One leaves it once it has answered for a while.
@@ -26,6 +26,7 @@ class Hearing {
 
   const LogView& log_;
   const Notary& own_;
+  const Freshness& freshness_;
   NotaryCaller caller_;
   std::set<std::uint64_t> deaf_;
   std::map<std::uint64_t, int> doubts_;  // By token: the rounds in a row that went against `deaf_`.

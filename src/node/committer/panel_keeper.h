@@ -10,13 +10,13 @@ namespace upwell {
 class PanelKeeper {
  public:
   PanelKeeper(const LogView& log, const NodeOptions& options, Runtime& runtime, Appender& appender,
-              Notes& notes)
+              Notes& notes, const Freshness& freshness)
       : log_(log),
         options_(options),
         runtime_(runtime),
         appender_(appender),
         notes_(notes),
-        hearing_(log, runtime, notes.own()) {}
+        hearing_(log, runtime, notes.own(), freshness) {}
 
   // Idle while another node is the committer.
   Task<> Run();

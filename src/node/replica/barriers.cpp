@@ -98,7 +98,7 @@ Task<Status> Barriers::PassOne(pb::FollowRequest::Wait wait) {
   if (!log_.IsCommitter() && (patient || began >= shun_peers_until_)) {
     status = co_await follower_.Follow(wait);
     if (!status.ok()) {
-      shun_peers_until_ = Now() + options_.failure_timeout;
+      ShunPeers();
       ++counters_["relay_failures"];
       if (patient && last_barrier_ && Now() - *last_barrier_ < follower_.Timeout())
         co_return status;

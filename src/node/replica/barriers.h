@@ -22,6 +22,8 @@ class Barriers {
   Task<Status> Pass() { return Join(false); }
   // The same. A lazy caller starts no barrier, and waits for the next that comes anyway.
   Task<Status> Join(bool lazy);
+  // For a while, barriers go straight to etcd.
+  void ShunPeers() { shun_peers_until_ = Now() + options_.failure_timeout; }
 
   // This node has applied every record that was logged before then.
   MonotonicTime fresh_at() const { return fresh_at_; }

@@ -46,7 +46,7 @@ Task<Result<Freshness::By>> Freshness::Await(ArrayId array, const Sketch& chunks
   co_return fresh.value();
 }
 
-bool Freshness::IsUnheard() const { return panel_ && !panel_->answers() && Now() > heard_at_ + 5s; }
+bool Freshness::IsUnheard() const { return IsSilent() && Now() > heard_at_ + 5s; }
 
 bool Freshness::Sits() const {
   return std::ranges::count(log_.state().panel.seats(), notary_.token(), &pb::Notary::token) > 0;
@@ -56,7 +56,15 @@ Task<> Freshness::Ask(ArrayId array) {
   const Shared shared = std::move(unsent_.extract(array).mapped());
   const Question question{panel_, array, shared.chunks};
   if (!question.panel) co_return shared.testimony.Set({});
-  shared.testimony.Set(co_await caller_.Ask(question));
+  const Testimony testimony = co_await caller_.Ask(question);
+  // The barrier that follows would wait for that same machine.
+  const LogState& state = log_.state();
+  for (const pb::Notary& seat : state.panel.seats()) {
+    if (seat.token() == testimony.straggler &&
+        state.nodes.at(NodeId{seat.node()}).member == state.committer)
+      barriers_.ShunPeers();
+  }
+  shared.testimony.Set(testimony);
   caller_.Retry(question.panel);
 }
 

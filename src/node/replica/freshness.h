@@ -20,6 +20,8 @@ class Freshness {
   // of the array, or anybody's right to read it. By a barrier, it has applied all others too.
   Task<Result<By>> Await(ArrayId array, const Sketch& chunks);
 
+  // Whether the panel left this node's last question unanswered.
+  bool IsSilent() const { return panel_ && !panel_->answers(); }
   // Whether the panel has for some seconds left this node's datagrams unanswered.
   bool IsUnheard() const;
   // Whether this node's notary is on the panel.

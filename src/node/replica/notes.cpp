@@ -55,10 +55,13 @@ bool Notes::PanelHasFaded() {
 // successor may run in a clone of its machine's memory, and a word may be false. Those count once
 // the panel has faded, which it has if a single seat's clock has run.
 bool Notes::Tally::Suffices(const pb::Panel& panel, bool has_faded) const {
-  const int quorum = NoteQuorum(panel);
-  if (sure >= quorum || sure + successors == panel.seats_size()) return true;
-  return has_faded && sure + successors + words >= quorum &&
-         (sure + successors > 0 || unheard.empty() || Sabotaged("take-one-word"));
+  // A machine that goes back with its memory forgets a note, so half of the seats get it if they
+  // run.
+  const int quorum = awaited > 0 ? (panel.seats_size() + 1) / 2 : NoteQuorum(panel);
+  const int proofs = sure + successors;
+  if ((sure > 0 && proofs >= quorum) || proofs == panel.seats_size()) return true;
+  return has_faded && proofs + words >= quorum &&
+         (proofs > 0 || words == panel.seats_size() || Sabotaged("take-one-word"));
 }
 
 Task<Status> Notes::Deliver(pb::NoteRequest note) {
@@ -66,7 +69,6 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
   const bool has_faded = PanelHasFaded();
   Tally tally;
   int under_way = 0;
-  int running = 0;  // Of those.
   std::vector<std::uint64_t> with_new_heirs;
   Signal answered;
   const auto tell = [&](const pb::Notary& seat, int runs) -> Task<> {
@@ -82,29 +84,25 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
       tally.unheard.push_back(seat);
     }
     --under_way;
-    running -= runs;
+    if (answer.ok()) tally.awaited -= runs;
     answered.NotifyAll();
   };
   Scope calls;
   for (const pb::Notary& seat : panel.seats()) {
     if (seat.ended()) {
       ++tally.sure;
+    } else if (seat.has_heir() && has_faded) {
+      ++tally.words;
     } else {
       const int runs = SeatRuns(log_.state(), seat) ? 1 : 0;
       ++under_way;
-      running += runs;
+      tally.awaited += runs;
       calls.Spawn(tell(seat, runs));
     }
   }
-  // A machine that goes back with its memory forgets a note, so half of the seats get it if they
-  // can.
-  const auto is_done = [&] {
-    return tally.sure >= NoteQuorum(panel) &&
-           (2 * tally.sure >= panel.seats_size() || running == 0);
-  };
-  while (!is_done() && under_way > 0) co_await answered.Wait();
+  while (!tally.Suffices(panel, has_faded) && under_way > 0) co_await answered.Wait();
   with_new_heirs_ = with_new_heirs;
-  if (is_done() || tally.Suffices(panel, has_faded)) co_return trouble_ = {};
+  if (tally.Suffices(panel, has_faded)) co_return trouble_ = {};
   if (tally.Suffices(panel, true)) {
     troubled_since_ = MonotonicTime::min();  // No return of a node will end it sooner.
     co_return trouble_ = {Code::kUnavailable,

@@ -46,7 +46,8 @@ class Notes {
 
     int sure = 0;  // It has the note, or has logged its own end.
     int successors = 0;
-    int words = 0;  // An heir or an operator says that it has ended.
+    int words = 0;    // An heir or an operator says that it has ended.
+    int awaited = 0;  // It runs, for all that the log knows, and has not answered.
     std::vector<pb::Notary> unheard;
   };
 
