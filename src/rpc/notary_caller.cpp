@@ -13,7 +13,7 @@ constexpr Duration kMostPatience = 200ms;
 constexpr int kPatienceInRoundTrips = 8;
 constexpr Duration kTrialTime = 1s;
 // For the last seat, once all others have answered.
-constexpr Duration kLeastGrace = 2ms;
+constexpr Duration kLeastGrace = 1500us;
 constexpr Duration kStragglerTrialGap = 50ms;
 constexpr Duration kUsefulAnswerTime = 2 * kLeastPatience;  // A barrier seldom takes longer.
 // The name of a machine that is gone must not keep the others from being asked.
@@ -33,20 +33,20 @@ Task<std::shared_ptr<const Panel>> NotaryCaller::Find(pb::PanelCard card) {
   co_return panel;
 }
 
-Task<Testimony> NotaryCaller::Ask(Question question) {
+Task<Testimony> NotaryCaller::Ask(Question question, Duration other_way) {
   const Duration round_trip = question.panel->round_trip;
   if (round_trip == Duration{}) co_return Testimony{};
   const Testimony testimony = co_await Inquire(
       question, std::clamp(kPatienceInRoundTrips * round_trip, kLeastPatience, kMostPatience),
-      std::max(kLeastGrace, 2 * round_trip));
+      std::max({kLeastGrace, 2 * round_trip, other_way / 2}));
   if (testimony.panel == 0) question.panel->round_trip = Duration{};
   co_return testimony;
 }
 
-void NotaryCaller::Retry(const std::shared_ptr<const Panel>& panel) {
+void NotaryCaller::Retry(const std::shared_ptr<const Panel>& panel, Duration other_way) {
   if (panel->answers() || Now() < panel->next_trial.load()) return;
   panel->next_trial = Now() + kTrialTime;
-  tasks_.Spawn(Try(panel));
+  tasks_.Spawn(Try(panel, std::max(kUsefulAnswerTime, other_way)));
 }
 
 Task<bool> NotaryCaller::Hears(pb::PanelCard card) {
@@ -54,9 +54,9 @@ Task<bool> NotaryCaller::Hears(pb::PanelCard card) {
   co_return (co_await Inquire(question, kUsefulAnswerTime, kUsefulAnswerTime)).panel != 0;
 }
 
-Task<> NotaryCaller::Try(std::shared_ptr<const Panel> panel) {
+Task<> NotaryCaller::Try(std::shared_ptr<const Panel> panel, Duration grace) {
   const Question question{panel};
-  const Testimony testimony = co_await Inquire(question, kTrialTime, kUsefulAnswerTime);
+  const Testimony testimony = co_await Inquire(question, kTrialTime, grace);
   if (testimony.straggler != 0) panel->next_trial = Now() + kStragglerTrialGap;
   if (testimony.panel != 0) panel->next_trial = MonotonicTime::min();
 }

@@ -17,11 +17,12 @@ class NotaryCaller {
   // The panel counts as silent until `Retry` has heard it.
   Task<std::shared_ptr<const Panel>> Find(pb::PanelCard card);
 
-  // Gives up soon, and at once if the panel is silent. May be cancelled.
-  Task<Testimony> Ask(Question question);
+  // Gives up soon, and at once if the panel is silent. May be cancelled. It waits for a last seat
+  // for about as long as the `other_way` would take.
+  Task<Testimony> Ask(Question question, Duration other_way = {});
 
   // Gives a silent panel another chance, now and then, without waiting for it.
-  void Retry(const std::shared_ptr<const Panel>& panel);
+  void Retry(const std::shared_ptr<const Panel>& panel, Duration other_way = {});
 
   // Whether every seat answers soon enough to be of use to a read.
   Task<bool> Hears(pb::PanelCard card);
@@ -33,7 +34,7 @@ class NotaryCaller {
   };
 
   Task<Testimony> Inquire(Question question, Duration patience, Duration grace);
-  Task<> Try(std::shared_ptr<const Panel> panel);
+  Task<> Try(std::shared_ptr<const Panel> panel, Duration grace);
   Task<> Listen();
   void Drain();
 

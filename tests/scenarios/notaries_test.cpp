@@ -109,7 +109,7 @@ TEST_F(Notaries, OneThatNobodyHearsLosesItsSeat) {
   world.datagrams().detain = [host = others[0]->host](const Process& from, const Process& /*to*/) {
     return from.host() == host ? Duration::max() : Duration{};
   };
-  world.RunFor(5s);
+  LongestRead(scenario.whole_step, 5s);
   EXPECT_THAT(scenario.Notaries(),
               testing::AllOf(testing::SizeIs(3), testing::Not(Contains(others[0]))));
   Fetch(chunk);

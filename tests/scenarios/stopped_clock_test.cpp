@@ -127,10 +127,9 @@ TEST(Freshness, ACalmReadCostsNoBarrierHoweverSeldomItComes) {
   EXPECT_EQ(scenario.Total("barrier_reads"), before);
 }
 
-TEST(Freshness, ASilentOrLateNotaryCostsNoWaitAndNoBarrier) {
+TEST(Freshness, ASilentOrLateNotaryCostsNoWaitAndBarriersOnlyMeanwhile) {
   Pause pause(false);
   Scenario& scenario = pause.scenario;
-  const std::int64_t before = scenario.Total("barrier_reads");
   const std::vector<Machine*> notaries = scenario.Notaries();
   ASSERT_EQ(notaries.size(), 3);
   for (const Duration delay : {Duration::max(), Duration(1s)}) {
@@ -146,6 +145,11 @@ TEST(Freshness, ASilentOrLateNotaryCostsNoWaitAndNoBarrier) {
       }
     }
   }
+  scenario.world.datagrams().detain = nullptr;
+  scenario.KeepReading(pause.regular, pause.chunk, 10ms);
+  scenario.world.RunFor(100ms);
+  const std::int64_t before = scenario.Total("barrier_reads");
+  scenario.world.RunFor(1s);
   EXPECT_EQ(scenario.Total("barrier_reads"), before);
 }
 

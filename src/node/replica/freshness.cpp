@@ -10,7 +10,7 @@ Task<> Freshness::Run() {
     const pb::Panel& named = log_.state().panel;
     if (std::exchange(known, named.id()) == named.id()) {
       if (panel_ && panel_->answers()) heard_at_ = Now();
-      if (panel_) caller_.Retry(panel_);
+      if (panel_) caller_.Retry(panel_, barriers_.LatestWait());
       co_await log_.NextBatch();
     } else if (named.seats().empty()) {
       panel_.reset();
@@ -56,7 +56,7 @@ Task<> Freshness::Ask(ArrayId array) {
   const Shared shared = std::move(unsent_.extract(array).mapped());
   const Question question{panel_, array, shared.chunks};
   if (!question.panel) co_return shared.testimony.Set({});
-  const Testimony testimony = co_await caller_.Ask(question);
+  const Testimony testimony = co_await caller_.Ask(question, barriers_.LatestWait());
   // The barrier that follows would wait for that same machine.
   const LogState& state = log_.state();
   for (const pb::Notary& seat : state.panel.seats()) {
@@ -65,7 +65,7 @@ Task<> Freshness::Ask(ArrayId array) {
       barriers_.ShunPeers();
   }
   shared.testimony.Set(testimony);
-  caller_.Retry(question.panel);
+  caller_.Retry(question.panel, barriers_.LatestWait());
 }
 
 bool Freshness::Holds(const Testimony& testimony, ArrayId array, const Sketch& chunks) const {
