@@ -108,7 +108,8 @@ Task<Status> Barriers::PassOne(pb::FollowRequest::Wait wait) {
     while (!log_.IsCommitter() && Now() < next_direct_) co_await SleepUntil(next_direct_);
     // A relay asks for its whole group, and the silent committer not at all.
     const RelayTree::Place& place = follower_.place();
-    const std::int64_t askers = place.relays ? place.branches : std::ssize(log_.state().members) - 1;
+    const std::int64_t askers =
+        place.relays ? place.branches : std::ssize(log_.state().members) - 1;
     if (!Sabotaged("flood-etcd")) next_direct_ = Now() + kDirectGapPerMember * askers;
     status = co_await follower_.DirectBarrier();
     if (status.ok()) status = co_await ShutOutOldBatch(began);
