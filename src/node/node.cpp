@@ -378,7 +378,7 @@ class Node {
   CommitService commits_{log_,      options_,   world_.runtime,  pacer_,
                          barriers_, appender_,  bookmark_waits_, checkpointer_,
                          caller_,   forwarder_, counters_};
-  PanelKeeper panel_{log_, options_, world_.runtime, appender_, notes_};
+  PanelKeeper panel_{log_, options_, world_.runtime, appender_, notes_, freshness_};
   AdminService admin_{log_, options_, barriers_, appender_, mover_, panel_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
