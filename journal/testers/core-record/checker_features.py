@@ -5,8 +5,8 @@ Two loads run at once, each in processes of its own:
 - Mixers. Each owns one array at a time, of a random type, codec, rounding, rank, ordering
   dimension, chunks and partition. It sends writes of any index, transactions, tickets (also held
   over other changes), collective writes, appends, resizes, drops, windows, layouts, snapshots,
-  renames, deletes and reverts. A second connection reads by any index, sweeps, keeps streams open
-  over the changes, and reduces, also in snapshots and moments. A NumPy model judges each answer.
+  renames, deletes, purges and reverts. A second connection reads by any index, sweeps, keeps
+  streams open over the changes, and reduces, also in snapshots and moments. NumPy judges them.
 - Racers. Two overwrite the same steps with stamps, while others sweep them with read-ahead. No
   read may be torn, stale, from the future, or older than one that had ended before it began.
 
@@ -52,7 +52,7 @@ TYPES = ["f4", "f4", "f4", "f8", "f8", "f2", "i2", "i4", "i8", "u1", "c8", "c16"
 CHANGES = {
     "write": 8, "transaction": 2, "tickets": 2, "held": 2, "collective": 1, "append": 3,
     "resize": 3, "drop": 2, "retain": 0.5, "publish": 1, "layout": 1.5, "snapshot": 1.5,
-    "revert": 3, "rename": 0.5, "delete": 0.5, "rest": 0.4,
+    "revert": 3, "rename": 0.5, "delete": 0.5, "rest": 0.4, "purge": 1, "flush": 1,
 }  # fmt: skip
 FAULTS = (
     "kill,pause,cut,restart,old-disk,empty-disk,datagrams,etcd-kill,etcd-pause,etcd-old-disk,"
@@ -369,6 +369,14 @@ class Mixer(Client):
             self.views[op["keeps"][0]] = self.views[None].snapshot()
         elif kind == "revert":
             cluster.revert(self.path, at=self.moments[op["to"]])
+        elif kind == "purge":
+            cluster.purge(self.path)
+            self.views = {name: own for name, own in self.views.items() if name not in self.moments}
+            self.moments, self.stream = {}, None
+        elif kind == "flush":
+            cluster.flush()
+            with contextlib.suppress(upwell.Unavailable):  # It needs every node.
+                cluster.evict(rng.choice(("memory", "disk")))
         elif kind == "rename":
             cluster.rename(self.path, self.path + "-away")
             cluster.rename(self.path + "-away", self.path)
@@ -695,6 +703,7 @@ def drive(root: Path, args: argparse.Namespace) -> None:
     flags |= (
         {"memory": "32MiB", "disk": "256MiB", "checkpoint_interval": "2s"} if args.small else {}
     )
+    flags |= {"archive_rate": args.archive_rate} if args.archive_rate else {}
     rng, counts = random.Random(args.seed), Counter()
     with upwell.local_cluster(args.copies + 2, directory=root / "c", **flags) as cluster:
         os.environ["UPWELL_CREDENTIALS"] = str(root / "c/credentials/admin")
@@ -733,6 +742,7 @@ def shows_bug() -> bool:
     parser.add_argument("--copies", type=int, default=2, help="with 3, two fail at once")
     parser.add_argument("--mixers", type=int, default=3)
     parser.add_argument("--small", action="store_true", help="small tiers, frequent checkpoints")
+    parser.add_argument("--archive-rate", help="as in 1MiB/s")
     parser.add_argument("--faults", type=lambda text: text.split(","), default=FAULTS)
     parser.add_argument("--record", type=Path, help="only judge the record in this folder")
     parser.add_argument("--client", help=argparse.SUPPRESS)

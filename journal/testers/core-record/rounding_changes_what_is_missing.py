@@ -9,7 +9,7 @@ Promises: W28 (rounding changes nothing about what is missing), and N2.
 
 Causes: 1. `NumbersOf` in src/grid/attribute_numbers.cpp knows only little-endian "hex", and splits
 text with Python's Infinity or NaN at brackets and commas, which misses a NumPy number in it.
-2. `Rounding::ApplyTo` in src/grid/rounding.cpp compares markers by their bits, and readers by value.
+2. `Rounding::ApplyTo` in src/grid/rounding.cpp compares markers as bits, and readers as numbers.
 The control gives plain lists, and a positive value.
 """
 
