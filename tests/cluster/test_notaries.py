@@ -114,18 +114,19 @@ def test_a_forked_child_and_its_parent_both_hear_the_notaries(cluster):
     sweep.ambush()
 
 
-def test_without_most_notaries_only_overwrites_wait_until_they_are_declared_dead(make_cluster):
-    cluster = make_cluster(nodes=5, failure_timeout="5s")  # No notary is replaced by chance.
+def test_without_any_notary_only_overwrites_wait_until_they_are_declared_dead(make_cluster):
+    cluster = make_cluster(nodes=6, failure_timeout="5s")  # No notary is replaced by chance.
     sweep = sweep_of(cluster)
     land = cluster.connect(timeout=280).create_array("land", (2, 8), "int32")
     land[:] = 1
     cluster.run("flush")
     sweep.hold()
-    *dead, alive = sorted(await_panel(cluster))
+    dead = sorted(await_panel(cluster))
+    assert "is not dead" in cluster.run("drain", "--dead", dead[0], check=False).stderr
     for node in dead:  # Or the first might be replaced before the second is killed.
         cluster.signal(f"node-{node}", signal.SIGSTOP)
     cluster.kill(*(f"node-{node}" for node in dead))
-    advice = "upwell drain --dead {} {}".format(*dead)
+    advice = "upwell drain --dead {} {} {}".format(*dead)
     wait_until(lambda: says(cluster, advice))
 
     overwriting = ThreadPoolExecutor().submit(land.__setitem__, 0, 2)
@@ -134,7 +135,6 @@ def test_without_most_notaries_only_overwrites_wait_until_they_are_declared_dead
     sweep.written.append([7] * 8)
     sweep.written.publish(STEPS)
     assert sweep.array[-1].tolist() == [7] * 8
-    assert "is not dead" in cluster.run("drain", "--dead", alive, check=False).stderr
     assert (land[:] == 1).all() and not overwriting.done()
 
     cluster.run("drain", "--dead", *dead)
