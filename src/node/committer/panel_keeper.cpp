@@ -20,9 +20,9 @@ Task<> PanelKeeper::Run() {
   const LogState& state = log_.state();
   const Duration tick = options_.failure_timeout / kLooksPerTimeout;
   Scope listening;
-  listening.Spawn(hearing_.Run());
+  listening.Spawn(seat_watch_.Run());
   const auto causes = [&] {
-    return std::tuple(state.map_version, state.panel.since(), state.level, hearing_.deaf());
+    return std::tuple(state.map_version, state.panel.since(), state.level, seat_watch_.deaf());
   };
   for (decltype(causes()) tended_for;; co_await log_.NextBatch(Now() + tick)) {
     while (!log_.IsCommitter() || state.level < Level::kRelease05) co_await log_.NextBatch();
@@ -55,7 +55,7 @@ Task<bool> PanelKeeper::Tend() {
       (void)co_await Dismiss(notes_.with_new_heirs());
     if (!(co_await notes_.Check()).ok()) co_return false;
   }
-  const std::vector<pb::Notary> seats = ChooseNotaries(log_.state(), hearing_.deaf());
+  const std::vector<pb::Notary> seats = ChooseNotaries(log_.state(), seat_watch_.deaf());
   const bool unanimous = log_.state().level >= Level::kRelease06;
   const auto stays = [](const pb::Notary& chosen, const pb::Notary& seated) {
     return chosen.token() == seated.token() && !seated.ended();

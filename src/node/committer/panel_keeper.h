@@ -1,7 +1,7 @@
 // The committer's care of the panel: it seats notaries, and replaces those that fail.
 #pragma once
 
-#include "node/committer/hearing.h"
+#include "node/committer/seat_watch.h"
 #include "node/replica/appender.h"
 #include "node/replica/notes.h"
 
@@ -16,7 +16,7 @@ class PanelKeeper {
         runtime_(runtime),
         appender_(appender),
         notes_(notes),
-        hearing_(log, runtime, notes.own(), freshness) {}
+        seat_watch_(log, runtime, notes.own(), freshness) {}
 
   // Idle while another node is the committer.
   Task<> Run();
@@ -35,7 +35,7 @@ class PanelKeeper {
   Runtime& runtime_;
   Appender& appender_;
   Notes& notes_;
-  Hearing hearing_;
+  SeatWatch seat_watch_;
 };
 
 }  // namespace upwell

@@ -9,9 +9,9 @@
 
 namespace upwell {
 
-class Hearing {
+class SeatWatch {
  public:
-  Hearing(const LogView& log, Runtime& runtime, const Notary& own, const Freshness& freshness)
+  SeatWatch(const LogView& log, Runtime& runtime, const Notary& own, const Freshness& freshness)
       : log_(log), own_(own), freshness_(freshness), caller_(runtime) {}
 
   // Idle while another node is the committer, or this node's reads find nothing amiss.

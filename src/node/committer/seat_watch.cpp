@@ -1,4 +1,4 @@
-#include "node/committer/hearing.h"
+#include "node/committer/seat_watch.h"
 
 #include "log/panel.h"
 
@@ -11,7 +11,7 @@ constexpr int kRoundsUntilHeard = 10;  // Each new panel costs readers the cells
 
 }  // namespace
 
-Task<> Hearing::Run() {
+Task<> SeatWatch::Run() {
   for (;; co_await Sleep(kHearingGap)) {
     if (log_.IsCommitter() && (freshness_.IsSilent() || !deaf_.empty())) {
       co_await AskEach();
@@ -21,14 +21,14 @@ Task<> Hearing::Run() {
   }
 }
 
-Task<bool> Hearing::Hears(const pb::Notary& notary) {
+Task<bool> SeatWatch::Hears(const pb::Notary& notary) {
   pb::Panel alone;
   alone.set_id(1);
   *alone.add_seats() = notary;
   return caller_.Hears(own_.MakeCard(alone));
 }
 
-Task<> Hearing::AskEach() {
+Task<> SeatWatch::AskEach() {
   const LogState& state = log_.state();
   std::vector<std::uint64_t> tokens;
   std::vector<Task<bool>> questions;
