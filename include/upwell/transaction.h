@@ -24,6 +24,8 @@ struct CreateArray {
   std::optional<bool> late = {};  // For a copy of an array: its `ArrayInfo::late`.
   // The caller chose `spec.order`, so a group that has no `time` has its steps along that.
   bool orders_group = false;
+  // For a copy of an attached array, whose checksums go by it: its `ArrayInfo::stored_steps`.
+  std::int64_t stored_steps = 0;
 };
 struct CreateGroup {
   std::string name;
@@ -149,6 +151,9 @@ struct ExpectShape {
   // of the unwritten ones, less the rewritten ones, so a first write lowers it.
   Range judged_steps = {};
   std::int64_t untouched = 0;
+  // In a part that counts indices from the array's end: those extents, or -1. The commit is refused
+  // if another part grows one further.
+  std::vector<std::int64_t> ends = {};
 };
 // Made by `Cluster::PrepareSource`. It attaches the indices from `start` to `stop` along the axis.
 struct Attach {

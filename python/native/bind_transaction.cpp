@@ -102,6 +102,13 @@ void BindTransaction(nb::module_& module) {
              self.edits.emplace(self.edits.begin(),
                                 edit::ExpectShape{array, shape_version, restarts});
            })
+      .def("expect_ends",
+           [](Transaction& self, Id array, std::uint64_t shape_version, std::vector<Step> ends) {
+             self.edits.emplace(
+                 self.edits.begin(),
+                 edit::ExpectShape{
+                     .array = array, .shape_version = shape_version, .ends = std::move(ends)});
+           })
       .def("attach", AddEdit<edit::Attach, edit::Attach>)
       .def("share",
            [](Transaction& self, RankPart part, Id number, bool abandoned, bool timed_out) {

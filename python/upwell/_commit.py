@@ -118,6 +118,26 @@ class Draft:
             self.follow_shape(info)
         return plan
 
+    def _expect_ends(self, info: _native.ArrayInfo, axes: set[int]) -> None:
+        """No other part of the commit may grow the array along these."""
+        if self._attempt < CHECKED_ATTEMPTS:
+            ends = [length if at in axes else -1 for at, length in enumerate(self.shape(info))]
+            self.edits.expect_ends(info.id, info.shape_version, ends)
+
+    def _follow_run(self, session: Session, late: _native.ArrayInfo) -> None:
+        """Grows a late variable with its run now, where the log would do so after all the edits."""
+        dim, ref = late.spec.order, _native.reference(late.spec.name, late.id)
+        coordinate = _native.find_coordinate(session.client, ref, dim, None)
+        group = late.spec.name.rpartition("/")[0]
+        for leader in [coordinate.info()] if coordinate else session.list(group, 1).arrays:
+            if not leader.late and leader.spec.order == dim:
+                self._expect_ends(leader, {leader.order_dim})
+                if (steps := self.shape(leader)[leader.order_dim]) > self.shape(late)[
+                    late.order_dim
+                ]:
+                    self.resize(late, {dim: steps})
+                return
+
     def _put(self, info: _native.ArrayInfo, plan: Plan, cells: Any) -> None:
         buffer = plan.buffer(cells, np.dtype(info.spec.dtype))
         self.labels.note_write(info, plan.boxes, buffer)
@@ -137,6 +157,11 @@ class Draft:
     ) -> None:
         """For a caller's value, which may have names and labels, or its `Values`."""
         plan, dims = self._plan(info, key, planner), dims_of(info.spec)
+        if plan.key.from_end:
+            if info.late and info.order_dim in plan.key.from_end:
+                self._follow_run(session, info)
+                plan = self._plan(info, key, planner)
+            self._expect_ends(info, plan.key.from_end)
         values = value if isinstance(value, Values) else Values(value, info.spec)
         if values.labelled:
             selected = plan.selected_axes(self.shape(info))

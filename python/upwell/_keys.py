@@ -27,6 +27,7 @@ class ParsedKey:
     flags: list[bool] = field(default_factory=list)  # True and False, which index no dimension.
     # The dimensions along which it could select other cells once the array has grown.
     follows_shape: set[int] = field(default_factory=set)
+    from_end: set[int] = field(default_factory=set)  # Those in which it starts below zero.
     reverses: bool = False
 
 
@@ -101,6 +102,7 @@ def _add_slice(parsed: ParsedKey, item: slice, dim: int, extent: int) -> slice:
     is_fixed = all(n is not None and 0 <= n <= extent for n in bounds)
     if not is_fixed or (taken.step < 0 and item.start == extent):
         parsed.follows_shape.add(dim)
+    parsed.from_end |= {dim} if item.start is not None and item.start < 0 else set()
     parsed.reverses |= taken.step < 0
     parsed.ranges[dim] = taken if taken.step > 0 else taken[::-1]
     return slice(None, None, 1 if taken.step > 0 else -1)
@@ -118,7 +120,7 @@ def _add_array(parsed: ParsedKey, item: NDArray[Any], dim: int, shape: tuple[int
         lists = item.nonzero()
     else:
         lists = (item.astype(np.int64, copy=False),)
-        parsed.follows_shape |= {dim} if (lists[0] < 0).any() else set()
+        parsed.from_end |= {dim} if (lists[0] < 0).any() else set()
     for axis, indices in enumerate(lists, dim):
         parsed.lists[axis], parsed.slots[axis] = indices, len(parsed.inner)
         parsed.inner.append(slice(None))
@@ -147,7 +149,7 @@ def parse(key: Any, shape: tuple[int, ...]) -> ParsedKey:
         elif isinstance(item, int):
             if not -shape[dim] <= item < shape[dim]:
                 raise _out_of_bounds(item, dim, shape[dim])
-            parsed.follows_shape |= {dim} if item < 0 else set()
+            parsed.from_end |= {dim} if item < 0 else set()
             parsed.ranges[dim] = range(item % shape[dim], item % shape[dim] + 1)
             parsed.inner.append(0)
         else:
@@ -156,4 +158,5 @@ def parse(key: Any, shape: tuple[int, ...]) -> ParsedKey:
     for dim, extent in enumerate(shape):
         if dim not in parsed.ranges and dim not in parsed.lists:
             _add_slice(parsed, slice(None), dim, extent)
+    parsed.follows_shape |= parsed.from_end
     return parsed

@@ -90,6 +90,25 @@ Status CheckAppendsAgree(const std::vector<pb::Edit>& edits) {
   return {};
 }
 
+// A part that has not grown an array itself takes -1 for the step before the one that another adds.
+Status CheckEndsAgree(const std::vector<pb::Edit>& edits) {
+  std::multimap<std::uint64_t, const pb::Edit::ExpectShape*> counting;
+  for (const pb::Edit& edit : edits) {
+    if (edit.expect_shape().ends_size() > 0)
+      counting.emplace(edit.expect_shape().array(), &edit.expect_shape());
+  }
+  const auto stays = [](std::int64_t end, std::int64_t extent) { return end < 0 || extent <= end; };
+  for (const pb::Edit& edit : edits) {
+    for (auto [one, last] = counting.equal_range(edit.resize().array()); one != last; ++one) {
+      if (std::ranges::equal(one->second->ends(), edit.resize().shape(), stays)) continue;
+      return {Code::kInvalidArgument,
+              "one part counts an index from the end of an array that another part grows, so "
+              "nothing was committed; resize it in each part, or give the step's own index"};
+    }
+  }
+  return {};
+}
+
 // False also if some part has not listed its labels.
 bool ListsAgree(const std::vector<const pb::Edit::ExpectShape*>& tiles) {
   std::map<std::int64_t, std::uint64_t> digests;
@@ -111,12 +130,14 @@ Status CheckLabelsAgree(const std::vector<pb::Change>& parts, const pb::Change& 
     std::set<const pb::Change*> relabelling;
     std::set<std::tuple<std::int64_t, std::int64_t, std::uint64_t>> written;
     std::vector<const pb::Edit::ExpectShape*> tiles;
+    bool is_appended = false;
   };
   std::map<std::uint64_t, Uses> coordinates;
   const auto note = [&coordinates](const pb::Change& part) {
     for (const pb::Edit& edit : part.edits()) {
       const pb::Edit::ExpectShape& expected = edit.expect_shape();
       if (edit.take().relabels()) coordinates[edit.take().array()].relabelling.insert(&part);
+      if (expected.cells_digest() != 0) coordinates[expected.array()].is_appended = true;
       if (expected.has_restarts()) coordinates[expected.array()].relying.insert(&part);
       if (expected.labels_start() < expected.labels_stop()) {
         coordinates[expected.array()].written.emplace(
@@ -130,10 +151,10 @@ Status CheckLabelsAgree(const std::vector<pb::Change>& parts, const pb::Change& 
   const auto overlap = [](const auto& a, const auto& b) { return std::get<1>(a) > std::get<0>(b); };
   for (const auto& [array, uses] : coordinates) {
     const bool is_alone = uses.relying.size() == 1 && uses.relying == uses.relabelling;
-    if (uses.relabelling.empty() ||
-        ((uses.relying.empty() || is_alone) &&
-         (std::ranges::adjacent_find(uses.written, overlap) == uses.written.end() ||
-          ListsAgree(uses.tiles)))) {
+    if (uses.relabelling.empty() && !uses.is_appended) continue;
+    if ((uses.relabelling.empty() || uses.relying.empty() || is_alone) &&
+        (std::ranges::adjacent_find(uses.written, overlap) == uses.written.end() ||
+         ListsAgree(uses.tiles))) {
       continue;
     }
     return {Code::kInvalidArgument,
@@ -152,9 +173,10 @@ void MergeWithdrawalConditions(std::vector<pb::Edit>& edits) {
     std::int64_t& stop = stops[{expected.array(), expected.last_withdrawal()}];
     stop = std::max(stop, expected.steps_stop());
   }
-  // The labels stay, since ranks that one node has combined meet the others later.
+  // The labels and ends stay, since ranks that one node has combined meet the others later.
   std::erase_if(edits, [](const pb::Edit& edit) {
-    return edit.expect_shape().has_last_withdrawal() && edit.expect_shape().labels_stop() == 0;
+    return edit.expect_shape().has_last_withdrawal() && edit.expect_shape().labels_stop() == 0 &&
+           edit.expect_shape().ends_size() == 0;
   });
   for (const auto& [key, stop] : stops) {
     pb::Edit::ExpectShape& expected = *edits.emplace_back().mutable_expect_shape();
@@ -169,6 +191,7 @@ void MergeWithdrawalConditions(std::vector<pb::Edit>& edits) {
 Status AddParts(std::vector<pb::Change> parts, pb::Change& change) {
   UPWELL_TRY(CheckLabelsAgree(parts, change));
   std::vector<pb::Edit> edits = MergeEdits(parts);
+  UPWELL_TRY(CheckEndsAgree(edits));
   edits.insert(edits.end(), change.edits().begin(), change.edits().end());
   UPWELL_TRY(CheckAppendsAgree(edits));
   MergeWithdrawalConditions(edits);
@@ -191,6 +214,7 @@ void ForgetListedLabels(pb::Change& change) {
     if (!edit.has_expect_shape()) continue;
     edit.mutable_expect_shape()->clear_label_indices();
     edit.mutable_expect_shape()->clear_label_digests();
+    edit.mutable_expect_shape()->clear_ends();
   }
 }
 

@@ -9,6 +9,7 @@
 #include "client/read/read.h"
 #include "client/write/write.h"
 #include "grid/copy.h"
+#include "grid/reference.h"
 #include "grid/spec.h"
 #include "log/catalog_rules.h"
 #include "log/cover.h"
@@ -22,7 +23,7 @@
 #include "tiers/archive/archive_index.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/loss.h"
-#include "tiers/source/manifests.h"
+#include "tiers/source/source_reader.h"
 
 namespace upwell {
 namespace {
@@ -103,15 +104,22 @@ class Restorer {
     spec.attached = array.source != nullptr;
     // Below level 5, times and bounds could be rounded.
     if (spec.keep_bits && MustStayExact(*point_.catalog, array)) spec.keep_bits.reset();
-    UPWELL_CO_TRY(co_await Commit(client_, {.edits = {edit::CreateArray{spec, array.steps.late}}}));
+    edit::CreateArray create{spec, array.steps.late};
+    if (array.source) {  // It grows past its files once it has them.
+      create.spec.shape[array.source->axis()] = array.source->stop();
+      create.stored_steps = array.layout->chunk_shape[array.layout->order_dim];
+    }
+    UPWELL_CO_TRY(co_await Commit(client_, {.edits = {create}}));
     UPWELL_CO_LET(reader, co_await OpenArray(client_, name));
     const std::uint64_t id = Raw(reader->array_id());
     copy_ = reader;
     if (array.source) {
-      UPWELL_CO_LET(
-          parts, co_await manifests_.Find({array.layout, array.source}, {0, array.source->stop()}));
-      UPWELL_CO_LET(attach, co_await PrepareCopyOfSource(client_, ArrayId{id}, array, parts));
-      UPWELL_CO_TRY(co_await Commit(client_, {.edits = {attach}}));
+      ArrayEntry attached = array;
+      attached.spec.shape = create.spec.shape;
+      UPWELL_CO_LET(parts, co_await SourceReader::PartsWithChecksums(manifests_,
+                                                                     {array.layout, array.source}));
+      UPWELL_CO_LET(attach, co_await PrepareCopyOfSource(client_, ArrayId{id}, attached, parts));
+      UPWELL_CO_TRY(co_await Commit(client_, {.edits = {attach, edit::Resize{id, spec.shape}}}));
     }
     UPWELL_CO_TRY(co_await ForEach(point_.shards.size(), kShardsRestoredAtOnce, [&](std::size_t i) {
       const ShardEntry& shard = point_.shards[i];
@@ -279,7 +287,8 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
   UPWELL_CO_LET(point, co_await ReadBackup(backup));
   UPWELL_CO_LET(is_declared, co_await HasLevel(client, Level::kRelease05));
   if (is_declared) RaiseLevel(point, kNewestLevel);
-  const std::string staging =
+  // Once it is made, this is a reference, so that all fails if somebody deletes it.
+  std::string staging =
       StagingGroupFor(fmt::format("restoring-{:08x}", client.runtime().Random() >> 32), new_name);
   const auto staged = [&](const std::string& old) {
     return staging + "/copy" + old.substr(name.size());
@@ -287,7 +296,7 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
   std::vector<edit::CreateGroup> groups;
   Entries arrays;
   point.catalog->ForEachBelow(name, nullptr, std::nullopt, [&](const NamedEntry& entry) {
-    if (entry.group) groups.push_back({staged(entry.name), *entry.group});
+    if (entry.group) groups.push_back({entry.name, *entry.group});
     if (entry.array && entry.array->original == ArrayId{}) arrays.push_back(entry.array);
     return true;
   });
@@ -308,6 +317,11 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
   UPWELL_CO_TRY(
       co_await CheckRoomFor(client, groups.empty() ? arrays[0].get() : nullptr, new_name));
 
+  UPWELL_CO_TRY(co_await Commit(client, {.edits = {edit::CreateGroup{staging}}}));
+  UPWELL_CO_LET(made, co_await List(client, staging, {}, 0));
+  staging = made.reference;
+  for (edit::CreateGroup& group : groups) group.name = staged(group.name);
+
   Restorer restorer(client, backup, point, std::move(on_progress));
   restorer.restored.version = point.version;
   // The commit that names the copy also gives it its own retention, and expires nothing.
@@ -324,6 +338,7 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
     for (const auto& array : arrays) {
       UPWELL_CO_LET(id, co_await restorer.CopyArray(*array, staged(array->spec.name)));
       if (groups.empty()) kept.array = id;
+      last.emplace_back(edit::Publish{id, 0, 0});  // It fails if the array is gone.
       // A window that it shared with others, as in an ensemble, would move sooner for it alone.
       const std::string window = WindowGroupOf(*point.catalog, array->spec.name);
       const bool is_alone = is_declared ? array->window_group == 0 : window.empty();
@@ -347,7 +362,9 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
   }
   status = co_await put_in_place();
   if (status.ok()) co_return restorer.restored;
-  co_return Error(status.code(), "{}. The whole copy is in '{}'", status.message(), staged(name));
+  if ((co_await List(client, staging, {}, 0)).code() == Code::kNotFound) co_return status;
+  co_return Error(status.code(), "{}. The whole copy is in '{}'", status.message(),
+                  PlainName(staged(name)));
 }
 
 }  // namespace upwell

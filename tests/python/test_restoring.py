@@ -234,3 +234,19 @@ def test_what_is_made_in_a_copy_later_expires_elsewhere(store, name, url, backup
     live.set_members("m*")
     live.retain(1)
     assert live["m1/v"].dropped == [range(1)]
+
+
+def test_an_array_joins_no_other_projection(store, name, url, backup):
+    def on_pole(longitude):
+        attrs = {
+            "grid_mapping_name": "rotated_latitude_longitude",
+            "grid_north_pole_longitude": longitude,
+        }
+        return days().assign_coords(pole=((), 0, attrs))
+
+    to_upwell(on_pole(-170.0), url)
+    restore = backup()
+    to_upwell(on_pole(80.0).drop_vars("v"), url, mode="w")
+    assert "other labels" in restore(f"{name}/v")
+    to_upwell(on_pole(-170.0).drop_vars("v"), url, mode="w")
+    assert not restore(f"{name}/v")

@@ -1,4 +1,4 @@
-// Restores between clusters whose logs are at different levels.
+// Restores into clusters whose logs are at any level.
 #include <gmock/gmock.h>
 
 #include "client/cluster/metadata.h"
@@ -33,6 +33,23 @@ class ClusterAtLevel {
   }
   Status Restore(const std::string& name) {
     return world_.Run(upwell::Restore(client_, backup_, name, "copy", {})).status();
+  }
+  // Somebody deletes all that is staged, as soon as the restore has made a group of that name.
+  Status RestoreDespiteCleaner(const std::string& name, const std::string& inner) {
+    const auto restore = [](Client& client, Archive& backup, std::string old) -> Task<Status> {
+      co_return (co_await upwell::Restore(client, backup, old, "copy", {})).status();
+    };
+    User& user = scenario_.AddUser("restorer");
+    const Future<Status> done = Scenario::Start(user, restore(*user.client, backup_, name));
+    scenario_.AwaitRecord([&](const pb::Record& record) {
+      return std::ranges::any_of(record.change().edits(), [&](const pb::Edit& edit) {
+        return edit.create_group().name().ends_with(inner);
+      });
+    });
+    user.process->Pause();
+    Apply({edit::Remove{".staging"}});
+    user.process->Resume();
+    return scenario_.Await(done);
   }
   auto& objects() { return backup_.objects; }
 
@@ -78,6 +95,13 @@ TEST(RestoreAcrossLevels, GivesNoDeclaredMembersToAClusterThatWouldInferOthers) 
   old.objects() = objects;
   EXPECT_THAT(old.Restore("e").message(), testing::HasSubstr("upgrade"));
   EXPECT_EQ(old.Restore("e/m0").message(), "");
+}
+
+TEST(RestoreAcrossLevels, FailsIfWhatItHasCopiedIsDeleted) {
+  ClusterAtLevel cluster(kNewestLevel);
+  cluster.Create("e/m0/v", 3);
+  cluster.BackUp();
+  EXPECT_EQ(cluster.RestoreDespiteCleaner("e", "/m0").code(), Code::kNotFound);
 }
 
 }  // namespace

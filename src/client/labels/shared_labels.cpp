@@ -67,6 +67,12 @@ Status OtherLabels(const ArrayEntry& label, std::string_view why) {
                label.spec.name, why);
 }
 
+// All of its meaning is in its attributes.
+bool IsGridMapping(const Attributes& attributes) {
+  return std::ranges::any_of(std::array{"grid_mapping_name", "crs_wkt", "spatial_ref"},
+                             [&](const char* key) { return attributes.contains(key); });
+}
+
 bool MeanTheSame(const ArrayEntry& then, const ArrayEntry& now) {
   const Attributes old = then.attributes.Unpack();
   const Attributes present = now.attributes.Unpack();
@@ -74,11 +80,35 @@ bool MeanTheSame(const ArrayEntry& then, const ArrayEntry& now) {
     const std::string text = TextOf(attributes, key);
     return text.empty() && attributes.contains(key) ? attributes.at(key) : text;
   };
+  std::set<std::string> keys{"units", "calendar", "scale_factor", "add_offset"};
+  if (IsGridMapping(old) || IsGridMapping(present)) {
+    for (const Attributes* attributes : {&old, &present}) {
+      for (const auto& [key, value] : *attributes) {
+        if (!key.starts_with("upwell:") && key != "long_name" && key != "comment") keys.insert(key);
+      }
+    }
+  }
   return then.spec.shape == now.spec.shape && then.spec.dims == now.spec.dims &&
          then.spec.dtype == now.spec.dtype &&
-         std::ranges::all_of(
-             std::array{"units", "calendar", "scale_factor", "add_offset"},
-             [&](const char* key) { return meaning(old, key) == meaning(present, key); });
+         std::ranges::all_of(keys, [&](const std::string& key) {
+           return meaning(old, key.c_str()) == meaning(present, key.c_str());
+         });
+}
+
+// Cells must not come under a label that their restorer cannot compare with theirs.
+Task<Status> CheckNoneIsHidden(Client& client, std::string name, std::string label) {
+  for (std::string group = ParentOf(name); !group.empty(); group = ParentOf(group)) {
+    const std::string path = fmt::format("{}/{}", group, label);
+    const Status found = (co_await List(client, path, {}, 0)).status();
+    if (found.code() == Code::kPermissionDenied) {
+      co_return Error(Code::kPermissionDenied,
+                      "you may not read '{}', so cells might come under other labels than they "
+                      "were written with; restore their whole dataset, or ask for that right",
+                      path);
+    }
+    if (found.code() != Code::kNotFound) UPWELL_CO_TRY(found);
+  }
+  co_return Status();
 }
 
 Task<Result<std::string>> PresentName(Client& client, std::string name_or_reference) {
@@ -104,8 +134,17 @@ Task<Result<std::vector<SharedLabel>>> FindSharedLabels(Client& client, const Ca
   UPWELL_CO_TRY(co_await now.AddAbove(client, new_name, restored.contains(new_name)));
 
   auto labels_then = then.Labels();
+  auto labels_now = now.Labels();
+  std::set<std::string> unseen;
+  for (const auto& [path, entry] : restored) {
+    for (const auto& [last_part, label] : labels_then[entry->spec.name]) {
+      if (!labels_now[path].contains(last_part)) unseen.insert(last_part);
+    }
+  }
+  for (const std::string& label : unseen)
+    UPWELL_CO_TRY(co_await CheckNoneIsHidden(client, new_name, label));
   std::map<std::pair<ArrayId, ArrayId>, SharedLabel> shared;
-  for (const auto& [array, labels] : now.Labels()) {
+  for (const auto& [array, labels] : labels_now) {
     const ArrayEntry& entry = *now.entries.at(array);
     std::set<std::string> known_dims;
     std::vector<const ArrayEntry*> gained;

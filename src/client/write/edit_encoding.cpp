@@ -17,8 +17,8 @@ Status EncodeKind(const edit::CreateArray& edit, pb::Edit& out) {
   out.mutable_create_array()->set_orders_group(edit.orders_group);
   if (edit.late) out.mutable_create_array()->set_late(*edit.late);
   // Each slice of an attached chunk would load all of it.
-  if (spec.attached) return {};
-  out.mutable_create_array()->set_slice_steps(SliceSteps(spec, std::ssize(spec.fill_value)));
+  out.mutable_create_array()->set_slice_steps(
+      spec.attached ? edit.stored_steps : SliceSteps(spec, std::ssize(spec.fill_value)));
   return {};
 }
 

@@ -33,7 +33,7 @@ void ListLabels(std::span<const BoxWrite* const> writes, const ArrayInfo& coordi
                 pb::Edit::ExpectShape& out) {
   std::int64_t count = 0;
   for (const BoxWrite* write : writes) {
-    if (write->box.rank() != 1 || write->box[0].count() == coordinate.spec.shape[0]) return;
+    if (write->box.rank() != 1 || write->box[0] == Range{0, coordinate.spec.shape[0]}) return;
     count += write->box[0].count();
     if (count > kMaxListedLabels) return;
     if (std::ssize(write->cells) != write->box[0].count() * coordinate.cell_bytes) return;
@@ -49,6 +49,18 @@ void ListLabels(std::span<const BoxWrite* const> writes, const ArrayInfo& coordi
   for (const auto& [index, digest] : digests) {
     out.add_label_indices(index);
     out.add_label_digests(digest);
+  }
+}
+
+// For `AddParts`. To the log, these conditions always hold.
+void NoteEnds(const Transaction& transaction, pb::Change& change) {
+  for (const Edit& edit : transaction.edits) {
+    const auto* expected = std::get_if<edit::ExpectShape>(&edit);
+    if (expected == nullptr || expected->ends.empty()) continue;
+    pb::Edit::ExpectShape& out = *change.add_edits()->mutable_expect_shape();
+    out.set_array(expected->array);
+    out.set_last_withdrawal(UINT64_MAX);
+    out.mutable_ends()->Assign(expected->ends.begin(), expected->ends.end());
   }
 }
 
@@ -73,6 +85,7 @@ Task<Status> AddPartConditions(Client& client, const Transaction& transaction, b
     std::int64_t& stop = arrays[ArrayId{publish->array}].published_stop;
     stop = std::max(stop, publish->step + publish->count);
   }
+  NoteEnds(transaction, change);
   if (arrays.empty()) co_return Status();
   std::vector<std::pair<ArrayId, pb::Edit::ExpectShape*>> conditions;
   conditions.reserve(arrays.size());

@@ -377,6 +377,36 @@ Task<> SourceReader::AddChecksums(AttachedArray array, pb::SourcePart& part, Ran
   std::ignore = co_await Within(deadline, ForEach(chunks.size(), kMaxReadsAtOnce, add));
 }
 
+Task<Result<std::vector<Manifests::Part>>> SourceReader::PartsWithChecksums(Manifests& manifests,
+                                                                            AttachedArray array) {
+  const int axis = array.source->axis();
+  UPWELL_CO_LET(parts, co_await manifests.Find(array, {0, array.source->stop()}));
+  std::optional<std::int64_t> loaded;
+  Manifests::Checksums stored;
+  for (Manifests::Part& part : parts) {
+    const auto copy = std::make_shared<pb::SourcePart>(*part);
+    const ChunkNumbers numbers(*array.layout, axis, part->shape());
+    const std::int64_t stop =
+        numbers.FirstAt(part->start() + part->shape(axis) + array.layout->chunk_shape[axis] - 1);
+    for (auto number = numbers.FirstAt(std::max(part->first(), part->start())); number < stop;
+         ++number) {
+      if (std::exchange(loaded, number / kChunksPerBatch) != number / kChunksPerBatch) {
+        UPWELL_CO_LET(batch, co_await manifests.LoadChecksums(array.layout->array, *loaded));
+        stored = std::move(batch);
+      }
+      if (stored.empty()) continue;
+      const ChunkKey chunk = numbers.At(number);
+      UPWELL_CO_LET(sharing, co_await manifests.Find(array, array.layout->BoxOf(chunk)[axis]));
+      for (const Cut& cut : CutsOf(array, chunk, sharing)) {
+        const auto found = stored.find(NameOfCells(*part, cut.box));
+        if (found != stored.end()) RecordChecksum(*copy, cut.box, found->second);
+      }
+    }
+    part = copy;
+  }
+  co_return std::move(parts);
+}
+
 Task<Result<std::optional<std::uint64_t>>> SourceReader::LoadChecksum(ArrayId array,
                                                                       const Cut& cut) {
   UPWELL_CO_LET(stored, co_await manifests_.LoadChecksums(array, cut.batch));

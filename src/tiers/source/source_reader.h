@@ -42,6 +42,11 @@ class SourceReader {
   // About how much a `Load` reads, by what recent ones have.
   std::int64_t LikelyBytes(const Layout& layout) const;
 
+  // All of the array's parts, with the checksums that were stored since they were attached recorded
+  // in them too, so that a copy of the array has those.
+  static Task<Result<std::vector<Manifests::Part>>> PartsWithChecksums(Manifests& manifests,
+                                                                       AttachedArray array);
+
   Manifests& manifests() { return manifests_; }
   // What it remembers of the source, so that the next loads look at the files again.
   void DropCaches() { zarr_.DropIndexes(); }
