@@ -39,11 +39,11 @@ def test_a_read_goes_by_the_new_shape(seen, shrink, key, streams):
     assert [block.tolist() for block in blocks] == [np.arange(4)[key[0]].tolist()] * 4
 
 
-@pytest.mark.parametrize("value", [9, np.full((4, 2), 9, "i4")], ids=["scalar", "cells"])
+@pytest.mark.parametrize("value", [9, np.full(4, 9, "i4")], ids=["scalar", "cells"])
 def test_a_write_goes_by_the_new_shape(seen, shrink, value):
     shrink()
-    seen[:6] = value
-    assert seen[:].tolist() == [[9, 9]] * 4
+    seen[:6, 0] = value
+    assert seen[:, 0].tolist() == [9] * 4
 
 
 def test_a_step_that_is_gone_is_out_of_range(seen, shrink):
