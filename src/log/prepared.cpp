@@ -189,11 +189,11 @@ void MergeWithdrawalConditions(std::vector<pb::Edit>& edits) {
 }  // namespace
 
 Status AddParts(std::vector<pb::Change> parts, pb::Change& change) {
-  UPWELL_TRY(CheckLabelsAgree(parts, change));
   std::vector<pb::Edit> edits = MergeEdits(parts);
   UPWELL_TRY(CheckEndsAgree(edits));
   edits.insert(edits.end(), change.edits().begin(), change.edits().end());
   UPWELL_TRY(CheckAppendsAgree(edits));
+  UPWELL_TRY(CheckLabelsAgree(parts, change));
   MergeWithdrawalConditions(edits);
   for (pb::Change& part : parts) {
     part.clear_edits();
