@@ -105,22 +105,12 @@ class Restorer {
     // Below level 5, times and bounds could be rounded.
     if (spec.keep_bits && MustStayExact(*point_.catalog, array)) spec.keep_bits.reset();
     edit::CreateArray create{spec, array.steps.late};
-    if (array.source) {  // It grows past its files once it has them.
-      create.spec.shape[array.source->axis()] = array.source->stop();
-      create.stored_steps = array.layout->chunk_shape[array.layout->order_dim];
-    }
+    create.stored_steps = array.layout->chunk_shape[array.layout->order_dim];
     UPWELL_CO_TRY(co_await Commit(client_, {.edits = {create}}));
+    if (array.source) UPWELL_CO_TRY(co_await AttachFiles(array, create));
     UPWELL_CO_LET(reader, co_await OpenArray(client_, name));
     const std::uint64_t id = Raw(reader->array_id());
     copy_ = reader;
-    if (array.source) {
-      ArrayEntry attached = array;
-      attached.spec.shape = create.spec.shape;
-      UPWELL_CO_LET(parts, co_await SourceReader::PartsWithChecksums(manifests_,
-                                                                     {array.layout, array.source}));
-      UPWELL_CO_LET(attach, co_await PrepareCopyOfSource(client_, ArrayId{id}, attached, parts));
-      UPWELL_CO_TRY(co_await Commit(client_, {.edits = {attach, edit::Resize{id, spec.shape}}}));
-    }
     UPWELL_CO_TRY(co_await ForEach(point_.shards.size(), kShardsRestoredAtOnce, [&](std::size_t i) {
       const ShardEntry& shard = point_.shards[i];
       return CopyShard({static_cast<ShardId>(i), shard.revision, shard.root}, array, id);
@@ -161,6 +151,33 @@ class Restorer {
   Restored restored;
 
  private:
+  // An array awaits files up to its end. So one that has grown past them is attached apart from its
+  // group, at their length, and then takes the place of the one that `create` has made.
+  Task<Status> AttachFiles(const ArrayEntry& array, edit::CreateArray create) {
+    const std::string name = create.spec.name;
+    ArrayEntry attached = array;
+    attached.spec.shape[array.source->axis()] = array.source->stop();
+    const bool has_grown = attached.spec.shape != array.spec.shape;
+    if (has_grown) {
+      Reference apart = Reference::Parse(name);
+      apart.below = "/attached";
+      create.spec.name = apart.Text();
+      create.spec.shape = attached.spec.shape;
+      UPWELL_CO_TRY(co_await Commit(client_, {.edits = {create}}));
+    }
+    UPWELL_CO_LET(reader, co_await OpenArray(client_, create.spec.name));
+    UPWELL_CO_LET(
+        parts, co_await SourceReader::PartsWithChecksums(manifests_, {array.layout, array.source}));
+    UPWELL_CO_LET(attach,
+                  co_await PrepareCopyOfSource(client_, reader->array_id(), attached, parts));
+    Transaction transaction{.edits = {attach}};
+    if (has_grown) {
+      transaction.edits.emplace_back(edit::Resize{Raw(reader->array_id()), array.spec.shape});
+      transaction.edits.emplace_back(edit::Rename{create.spec.name, name, /*replace=*/true});
+    }
+    co_return (co_await Commit(client_, transaction)).status();
+  }
+
   // Only a write marks a withdrawn step as written again, so one cell of each is written back.
   Task<Status> MarkRewritten(const ArrayEntry& array, Reader& copy) {
     RangeSet rewritten = array.steps.rewritten;

@@ -46,9 +46,9 @@ class ClusterAtLevel {
         return edit.create_group().name().ends_with(inner);
       });
     });
-    user.process->Pause();
+    user.process.Pause();
     Apply({edit::Remove{".staging"}});
-    user.process->Resume();
+    user.process.Resume();
     return scenario_.Await(done);
   }
   auto& objects() { return backup_.objects; }
