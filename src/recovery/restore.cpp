@@ -173,7 +173,8 @@ class Restorer {
     Transaction transaction{.edits = {attach}};
     if (has_grown) {
       transaction.edits.emplace_back(edit::Resize{Raw(reader->array_id()), array.spec.shape});
-      transaction.edits.emplace_back(edit::Rename{create.spec.name, name, /*replace=*/true});
+      transaction.edits.emplace_back(edit::Remove{name});
+      transaction.edits.emplace_back(edit::Rename{create.spec.name, name});
     }
     co_return (co_await Commit(client_, transaction)).status();
   }
