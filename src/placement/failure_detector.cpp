@@ -98,6 +98,23 @@ void FailureDetector::CompareTrials(const LogState& state, MonotonicTime now) {
   }
 }
 
+bool FailureDetector::CallsFail(const LogState& state, const Evidence& evidence) const {
+  const auto own = records_.find(state.committer);
+  if (own == records_.end()) return false;
+  const auto is_sound = [&](const pb::Sighting& sighting) {
+    const auto member = state.members.find(MemberId{sighting.member()});
+    if (sighting.finding() != pb::Sighting::SILENT || member == state.members.end()) return false;
+    const NodeId node = member->second.node;
+    return evidence.IsHeard(node) &&
+           evidence.Count(node, pb::Sighting::SILENT, state.committer) == 0;
+  };
+  return std::ranges::count_if(own->second.vitals.sightings(), is_sound) >= kObserversToAgree;
+}
+
+bool FailureDetector::CannotCallOut(MonotonicTime now) const {
+  return calls_fail_since_ < now - kPatienceInDoubt * adaptive_.Timeout(now);
+}
+
 Evidence FailureDetector::Gather(const LogState& state, MonotonicTime now) const {
   Evidence evidence(state);
   for (const auto& [id, record] : records_) {
@@ -129,6 +146,7 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
 
   CompareTrials(state, now);
   const Evidence evidence = Gather(state, now);
+  calls_fail_since_ = CallsFail(state, evidence) ? std::min(calls_fail_since_, now) : kNever;
   const bool has_observers = records_.size() > 2;
   std::map<MemberId, std::string> expel;
   for (const auto& [id, record] : records_) {

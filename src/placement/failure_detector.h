@@ -40,6 +40,9 @@ class FailureDetector {
   bool Leaves(const LogState& state, MemberId member) const;
   // Whether it cannot use the archive, although another member can. Call after `ToExpel`.
   bool LacksArchive(MemberId member) const { return without_archive_.contains(member); }
+  // Whether the committer's calls have long failed at members that reach it, and that others reach.
+  // Call after `ToExpel`.
+  bool CannotCallOut(MonotonicTime now) const;
   // Whether its trials of the archive are wanted, since another member's fail.
   bool IsWitness(MemberId member) const { return witnesses_.contains(member); }
   // The largest upload that those others fail to make.
@@ -57,11 +60,13 @@ class FailureDetector {
 
   bool DiskIsBad(const Record& record, MonotonicTime now) const;
   bool FailsTrials(const Record& record) const;
+  bool CallsFail(const LogState& state, const Evidence& evidence) const;
   void CompareTrials(const LogState& state, MonotonicTime now);
 
   Duration timeout_;
   AdaptiveTimeout& adaptive_;
   MonotonicTime last_tick_;
+  MonotonicTime calls_fail_since_ = kNever;
   std::map<MemberId, Record> records_;
   std::map<MemberId, MonotonicTime> lagged_at_;  // Those whose disks have lately been slow.
   std::map<NodeId, MonotonicTime> shunned_until_;

@@ -297,7 +297,6 @@ class Racked(Deployment):
         return super().command(kind, machine) + rack
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status ignores the members' racks")
 def test_status_says_that_a_replacement_has_left_two_members_in_one_rack(tmp_path):
     site = Racked(tmp_path, founders=range(1, 5))
     site.etcd_flags = [SOON]
@@ -309,5 +308,22 @@ def test_status_says_that_a_replacement_has_left_two_members_in_one_rack(tmp_pat
         await_whole(site)
         lines = site.run("reader", "status").stdout.splitlines()
         assert any("etcd" in line and "rack" in line for line in lines)
+    finally:
+        site.scrap()
+
+
+class Crowded(Deployment):
+    def command(self, kind, machine):
+        name = [f"--machine={'abac'[machine - 1]}"] if kind == "node" else []
+        return super().command(kind, machine) + name
+
+
+def test_status_claims_no_margin_while_two_members_share_a_machine(tmp_path):
+    site = Crowded(tmp_path, founders=range(1, 5))
+    try:
+        site.found()
+        await_whole(site)
+        wait_until(lambda: "on different machines" in site.run("reader", "status").stdout, 30)
+        assert status(site)["spare_failures"] == 0
     finally:
         site.scrap()

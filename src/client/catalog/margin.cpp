@@ -1,5 +1,7 @@
 #include "client/catalog/margin.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <climits>
 #include <set>
@@ -18,6 +20,8 @@ int SpareUnits(const std::map<std::string, int>& votes_by_unit, std::int64_t nee
   return static_cast<int>(votes.size());
 }
 
+std::string HostOf(const std::string& address) { return address.substr(0, address.rfind(':')); }
+
 }  // namespace
 
 Margin::Margin(const ClusterMap& map) : map_(map) {
@@ -28,22 +32,51 @@ Margin::Margin(const ClusterMap& map) : map_(map) {
     if (IsRunning(node)) kernels.insert(node.boot_id());
   }
   on_one_machine_ = machines.size() == 1 && !machines.contains("");
-  on_several_kernels_ = !on_one_machine_ && kernels.size() > 1 && !kernels.contains("");
+  kernels.erase("");
+  on_several_kernels_ = !on_one_machine_ && kernels.size() > 1;
+  for (const ClusterMap::Node& node : map.nodes()) {
+    if (IsRunning(node)) Join(node.address(), node.machine(), node.boot_id());
+  }
 }
 
-std::string Margin::UnitOf(const ClusterMap::Node& node) const {
-  if (on_several_kernels_) return node.boot_id();
-  return on_one_machine_ || node.machine().empty() ? node.address() : node.machine();
+void Margin::Join(const std::string& name, const std::string& machine, const std::string& boot_id) {
+  const auto join = [&](const std::string& other) {
+    if (UnitOf(name) != UnitOf(other)) joined_.emplace(UnitOf(name), UnitOf(other));
+  };
+  if (!on_one_machine_ && !machine.empty()) join("machine " + machine);
+  if (on_several_kernels_ && !boot_id.empty()) join("kernel " + boot_id);
+}
+
+std::string Margin::UnitOf(std::string name) const {
+  while (joined_.contains(name)) name = joined_.at(name);
+  return name;
+}
+
+// A site's own etcd tells nothing but its hosts.
+const ClusterMap::Node* Margin::NodeBeside(const std::string& member) const {
+  const std::string host = HostOf(member);
+  const auto found = std::ranges::find_if(map_.nodes(), [&](const ClusterMap::Node& node) {
+    return IsRunning(node) &&
+           (UnitOf(node.address()) == UnitOf(host) || HostOf(node.address()) == host);
+  });
+  return found == map_.nodes().end() ? nullptr : &*found;
+}
+
+std::string Margin::UnitOfMember(const std::string& member) const {
+  if (on_one_machine_) return member;
+  const ClusterMap::Node* node = NodeBeside(member);
+  return UnitOf(node == nullptr ? HostOf(member) : node->address());
 }
 
 void Margin::Hear(const ClusterMap::Node& node, const pb::StatusResponse& response) {
   if (response.fit_member() != node.member()) return;
   const auto uncopied = response.counters().find("uncopied_pieces_now");
-  fit_[NodeId{node.id()}] = {UnitOf(node),
-                             uncopied != response.counters().end() && uncopied->second == 0};
+  fit_[NodeId{node.id()}] = uncopied != response.counters().end() && uncopied->second == 0;
   if (&node != map_.committer() || !response.has_notaries()) return;
   notaries_ = response.notaries();
   etcd_ = response.etcd();
+  for (const auto& [member, machine] : etcd_.machines()) Join(HostOf(member), machine, "");
+  for (const auto& [member, boot_id] : etcd_.boot_ids()) Join(HostOf(member), "", boot_id);
 }
 
 int Margin::SpareCopies() const {
@@ -53,8 +86,8 @@ int Margin::SpareCopies() const {
     for (const ClusterMap::Member& member : map_.WriteSet(ShardId{shard})) {
       const auto node = fit_.find(member.node);
       if ((member.role == pb::ROLE_SERVING || Sabotaged("count-unfinished-copies")) &&
-          node != fit_.end() && node->second.has_all_pieces)
-        ++copies[node->second.unit];
+          node != fit_.end() && node->second)
+        ++copies[UnitOf(map_.Find(member.node)->address())];
     }
     spare = std::min(spare, SpareUnits(copies, 1));
   }
@@ -64,30 +97,54 @@ int Margin::SpareCopies() const {
 // A node that is being drained stands in for no other.
 int Margin::SpareMachines() const {
   std::map<std::string, int> machines;
-  for (const auto& [id, node] : fit_) {
-    if (map_.Find(id)->state() == pb::ClusterMap::NODE_UP) machines[node.unit] = 1;
+  for (const auto& [id, has_all_pieces] : fit_) {
+    if (map_.Find(id)->state() == pb::ClusterMap::NODE_UP)
+      machines[UnitOf(map_.Find(id)->address())] = 1;
   }
   return SpareUnits(machines, kFewestCopies);
 }
 
 int Margin::SpareEtcdMembers() const {
   std::map<std::string, int> members;
-  for (const std::string& address : etcd_.addresses())
-    ++members[on_one_machine_ ? address : address.substr(0, address.rfind(':'))];
+  for (const std::string& address : etcd_.addresses()) ++members[UnitOfMember(address)];
   return SpareUnits(members, etcd_.needed());
 }
 
 int Margin::SpareNotaries(const pb::Voters& notaries) const {
   std::map<std::string, int> seats;
-  for (const auto& [id, node] : fit_) {
-    if (std::ranges::count(notaries.addresses(), map_.Find(id)->address()) > 0) ++seats[node.unit];
+  for (const auto& [id, has_all_pieces] : fit_) {
+    if (std::ranges::count(notaries.addresses(), map_.Find(id)->address()) > 0)
+      ++seats[UnitOf(map_.Find(id)->address())];
   }
   return SpareUnits(seats, notaries.needed());
+}
+
+std::string Margin::AdviceOnRacks() const {
+  std::map<std::string, int> members;
+  for (const ClusterMap::Node& node : map_.nodes()) {
+    if (IsRunning(node) && !node.rack().empty()) members[node.rack()] = 0;
+  }
+  if (members.size() < VotersFor(kFewestCopies)) return "";
+  for (const std::string& address : etcd_.addresses()) {
+    const ClusterMap::Node* node = NodeBeside(address);
+    if (node != nullptr && !node->rack().empty()) ++members[node->rack()];
+  }
+  for (const auto& [rack, count] : members) {
+    if (count < 2 || std::cmp_greater_equal(etcd_.addresses_size() - count, etcd_.needed()))
+      continue;
+    return fmt::format(
+        "{} members of etcd are in the rack {:?}, whose loss would stop the cluster; move one",
+        count, rack);
+  }
+  return "";
 }
 
 void Margin::Report(ClusterStatus& status) const {
   status.on_one_machine = on_one_machine_;
   if (!notaries_ || map_.level() < Level::kRelease05) return;
+  const auto committer = std::ranges::find(status.nodes, true, &NodeStatus::committer);
+  if (std::string advice = AdviceOnRacks(); !advice.empty() && committer != status.nodes.end())
+    committer->advice.push_back(std::move(advice));
   std::tie(status.spare_failures, status.shortage) = std::min(
       {std::pair(SpareCopies(), Shortage::kCopies), std::pair(SpareMachines(), Shortage::kMachines),
        std::pair(SpareEtcdMembers(), Shortage::kEtcdMembers),

@@ -19,12 +19,14 @@ class Margin {
   void Report(ClusterStatus& status) const;
 
  private:
-  struct FitNode {
-    std::string unit;  // What fails as one: its machine, the host of its container, or itself.
-    bool has_all_pieces = false;
-  };
-
-  std::string UnitOf(const ClusterMap::Node& node) const;
+  // A unit fails as one. It is all that shares a `machine` or a kernel, also by way of a third.
+  // What all nodes share does not count.
+  void Join(const std::string& name, const std::string& machine, const std::string& boot_id);
+  std::string UnitOf(std::string name) const;
+  // A node that is known to fail together with that member of etcd.
+  const ClusterMap::Node* NodeBeside(const std::string& member) const;
+  std::string UnitOfMember(const std::string& member) const;
+  std::string AdviceOnRacks() const;
   int SpareCopies() const;
   int SpareMachines() const;
   int SpareEtcdMembers() const;
@@ -33,8 +35,9 @@ class Margin {
   const ClusterMap& map_;
   bool on_one_machine_ = false;
   bool on_several_kernels_ = false;
-  std::map<NodeId, FitNode> fit_;
-  std::optional<pb::Voters> notaries_;  // Once the committer is heard.
+  std::map<std::string, std::string> joined_;  // Leads from any name in a unit to the unit's own.
+  std::map<NodeId, bool> fit_;                 // Whether each has all of its pieces.
+  std::optional<pb::Voters> notaries_;         // Once the committer is heard.
   pb::Voters etcd_;
 };
 

@@ -149,7 +149,16 @@ Task<Result<pb::AdminResponse>> AdminService::Advance(const pb::AdminRequest& re
     co_return Progress(true, 0);
   if (request.has_drain()) co_return co_await AdvanceDrain(NodeId{request.drain()});
   if (request.has_rebalance() || request.has_copies()) {
-    const std::int64_t moving = mover_.ShardsMoving();
+    const LogState& state = log_.state();
+    const bool wants_three = request.copies() == kMostCopies;
+    if (wants_three && state.copies() < kMostCopies)
+      co_return Error(Code::kInvalidArgument, "another call has set two copies meanwhile");
+    if (wants_three && Spacing(state, NodesThatStay(state)).RoomFor(kMostCopies) < kMostCopies) {
+      co_return Error(Code::kUnavailable,
+                      "three copies are set, but fewer than three machines are up; the third "
+                      "copies are made once there are three again");
+    }
+    const std::int64_t moving = mover_.ShardsMoving(wants_three ? kMostCopies : kFewestCopies);
     co_return Progress(moving == 0, moving);
   }
   checkpointer_.Want(ticket);

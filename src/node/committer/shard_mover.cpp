@@ -115,10 +115,10 @@ std::vector<pb::Record> ShardMover::Plan() {
       records.emplace_back().set_gone(Raw(id));
   }
   if (!records.empty()) return records;
-  // Otherwise commits would wait for an election, or all write-back for a pulse.
+  // Otherwise commits would wait for an election or for bookmarks, or all write-back for a pulse.
   const std::optional<MemberId> successor = detector_->Successor(state, Now());
-  if (successor &&
-      (detector_->Leaves(state, log_.self()) || detector_->LacksArchive(log_.self()))) {
+  if (successor && (detector_->Leaves(state, log_.self()) || detector_->LacksArchive(log_.self()) ||
+                    detector_->CannotCallOut(Now()))) {
     records.emplace_back().set_lead(Raw(*successor));
     return records;
   }
@@ -281,10 +281,10 @@ Task<Status> ShardMover::Rebalance(std::optional<std::size_t> copies) {
   co_return (co_await appender_.Append(std::move(homes))).status();
 }
 
-std::int64_t ShardMover::ShardsMoving() const {
+std::int64_t ShardMover::ShardsMoving(std::size_t least_copies) const {
   const LogState& state = log_.state();
   const std::size_t copies =
-      std::max(Spacing(state, usable_).RoomFor(state.copies()), kFewestCopies);
+      std::max(Spacing(state, usable_).RoomFor(state.copies()), least_copies);
   return std::ranges::count_if(state.shards, [&](const ShardEntry& shard) {
     const auto away = [&](NodeId home) { return usable_.contains(home) && !shard.Seats(home); };
     return shard.write_set.size() != copies || std::ranges::any_of(shard.homes(), away) ||

@@ -33,8 +33,8 @@ class ShardMover {
   // copies.
   Task<Status> Rebalance(std::optional<std::size_t> copies);
 
-  // Shards that are not yet served by just the nodes that should.
-  std::int64_t ShardsMoving() const;
+  // Shards that are not yet served by just the nodes that should, or by too few.
+  std::int64_t ShardsMoving(std::size_t least_copies) const;
 
  private:
   std::vector<pb::Record> PlanQuarantines(const Evidence& evidence, const std::set<NodeId>& usable);
