@@ -22,7 +22,7 @@ If the archive is away as well, commits fail with `OutcomeUnknown`, and nodes do
 Two now have four machines, one sets `trust_log_through`, and one asserts the wait. The testers' scripts repeat their write until no pulse follows it, which no longer happens, so copies of them cut the power at once.
 
 `BulkLoad.SlowsWithoutFailingForAnArchiveTwoSecondsAway` failed with 571 s against 533. Over 24 seeds it took 402 to 571 s with the fix, 455 on average, and 402 to 507 s without, 442 on average.
-A delay of 1 us in the wait made it pass. It now holds the same seed to the same rate over three times as much data.
+A delay of 1 us in the wait made it pass. For large writes it now holds the same seed to the same rate over three times as much data.
 
 **Not built.** We meant to have a node that finds the log gone back stop the others. But one old disk may rightly lose a batch that was never acknowledged, and that only the absent node had read.
 That node would then stop a sound cluster at each of its starts. A bookmark does not say whether its batch was acknowledged.

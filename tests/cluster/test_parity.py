@@ -2,7 +2,6 @@
 
 import os
 import signal
-from subprocess import TimeoutExpired
 from unittest import mock
 
 import numpy as np
@@ -100,7 +99,6 @@ def test_packs_without_parity_get_it(make_cluster):
     assert np.array_equal(cluster.connect()["a"][:], CELLS)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutExpired, reason="it passes for an older copy")
 def test_write_back_goes_on_without_the_latest_pulse(make_cluster):
     cluster = store(make_cluster)
     cluster.down()

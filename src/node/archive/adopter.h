@@ -28,11 +28,12 @@ class Adopter {
   // Makes it so. Requires that the identity is of the place to which the pulses go.
   Task<Status> Note(std::uint64_t identity);
 
+  // An object that the log counts on and the archive lacks, or "".
+  Task<Result<std::string>> FindMissing();
+
  private:
   Task<Status> TryToAdopt(std::uint64_t identity);
   Task<Result<bool>> Has(std::string name);
-  // An object that the log counts on and the archive lacks, or "".
-  Task<Result<std::string>> FindMissing();
 
   const LogView& log_;
   Runtime& runtime_;

@@ -7,6 +7,7 @@
 #include "base/sabotage.h"
 #include "base/scope.h"
 #include "node/archive/archive_names.h"
+#include "node/archive/recovery_points.h"
 
 namespace upwell {
 namespace {
@@ -37,6 +38,7 @@ Task<bool> HasAnchor(Archive& archive, std::string name) {
 GuardedArchive::GuardedArchive(const LogView& log, Runtime& runtime, Archive& store,
                                ExitSignal& exit, Counters& counters)
     : log_(log),
+      runtime_(runtime),
       store_(store),
       exit_(exit),
       failed_removals_(counters["archive_failed_removals"]),
@@ -122,6 +124,33 @@ Task<Result<Version>> GuardedArchive::PutPulse(Version position) {
                                                             PulseName(found.cluster_id(), pulse));
   if (!copied.ok()) co_return copied.code() == Code::kNotFound ? Away(copied) : copied;
   co_return sight.pulse.position;
+}
+
+Task<Status> GuardedArchive::MendPulse() {
+  const pb::Found found = log_.state().found;
+  const Pulse logged = trail_.Logged();
+  UPWELL_CO_LET(pinned, co_await store_.Pin());
+  if (pinned.place == 0 || logged.position == Version{}) co_return Status();
+  Archive& archive = *pinned.archive;
+  UPWELL_CO_LET(markers, co_await ReadMarkers(archive, found.cluster_id()));
+  UPWELL_CO_TRY(markers.owner);
+  UPWELL_CO_TRY(trail_.Check(markers));
+  // A later log may have removed it, but then also all that came before.
+  const auto oldest = std::ranges::find(markers.pulses, logged.life, &Pulse::life);
+  if (markers.Has(logged) || (oldest != markers.pulses.end() && *oldest > logged))
+    co_return Status();
+  UPWELL_CO_TRY(Judge(markers, pinned.place));
+  Adopter checks(log_, runtime_, archive);
+  UPWELL_CO_LET(identity, co_await archive.Identify());
+  UPWELL_CO_LET(is_original, co_await checks.Knows(identity));
+  if (!is_original) co_return Status();
+  if (log_.state().recoverable != Version{}) {
+    UPWELL_CO_LET(points, co_await RecoveryPoints::List(archive));
+    if (points.newest() < log_.state().recoverable) co_return Status();
+  }
+  UPWELL_CO_LET(missing, co_await checks.FindMissing());
+  if (!missing.empty() || trail_.Logged() != logged) co_return Status();
+  co_return co_await archive.Put(PulseName(found.cluster_id(), logged), {});
 }
 
 // Each pulse is looked for the moment that it is logged, so a copy has had no time to get it.

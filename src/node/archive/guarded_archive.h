@@ -61,6 +61,10 @@ class GuardedArchive final : public ScheduledArchive {
   // `Adopter`.
   Task<Result<Version>> PutPulse(Version position);
 
+  // Stores the log's pulse again, if the directory in which it was stored has lost it and nothing
+  // else. On S3 the check and the put might reach different places.
+  Task<Status> MendPulse();
+
   // Waits for new pulses. If they arrive where this node looks, its endpoint or mount is one more
   // way to the same place, which `PutPulse` then does not take for a copy.
   Task<Status> NotePlace(std::uint64_t identity);
@@ -128,6 +132,7 @@ class GuardedArchive final : public ScheduledArchive {
   auto Waiting();
 
   const LogView& log_;
+  Runtime& runtime_;
   Archive& store_;
   ExitSignal& exit_;
   std::int64_t& failed_removals_;

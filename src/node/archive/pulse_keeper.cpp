@@ -111,6 +111,11 @@ Task<Status> PulseKeeper::Beat() {
   const Version position = last_tried_.emplace(state.version);
   const bool wanted = Wanted();
   const Result<Version> beside = co_await archive_.PutPulse(position);
+  // Apart, since it may take far longer than a pulse.
+  const auto mend = [](GuardedArchive& archive) -> Task<> {
+    std::ignore = co_await archive.MendPulse();
+  };
+  if (beside.code() == Code::kUnavailable && mending_.size() == 0) mending_.Spawn(mend(archive_));
   if (!beside.ok()) co_return beside.code() == Code::kOutdated ? Status() : beside.status();
   // A recovery stores its pulse and then looks for others. So either it sees this one and backs
   // off, or it is seen here, before anything is confirmed.

@@ -48,6 +48,7 @@ class PulseKeeper {
   Scope removing_;
   Scope noting_;
   Scope asking_;
+  Scope mending_;
 };
 
 }  // namespace upwell
