@@ -82,7 +82,7 @@ def _meets(taken: Any, spans: Spans) -> bool:
     return bool((np.searchsorted(edges, taken, "right") % 2).any())
 
 
-def _where(mask: NDArray[np.bool_]) -> Spans:
+def _where(mask: Any) -> Spans:
     edges = np.flatnonzero(np.diff(mask, prepend=False, append=False)).tolist()
     return tuple(map(range, edges[::2], edges[1::2]))
 
@@ -138,7 +138,7 @@ class Label:
         if dims_of(info.spec) != self.dims or np.dtype(info.spec.dtype) != old.dtype:
             return whole
         raw = f"V{old.itemsize}"
-        both = (*map(slice, map(min, old.shape, new.shape)), ...)
+        both: Any = (*map(slice, map(min, old.shape, new.shape)), ...)
         differs = np.ones(old.shape, bool)
         differs[both] = old[both].view(raw) != new[both].view(raw)
         if differs.any() and self.dims:

@@ -20,6 +20,7 @@ from upwell.errors import InvalidArgument
 
 _MEANING = ("_FillValue", "missing_value", "_Unsigned", "units", "calendar", "dtype", "_Encoding")
 _KEYS = (*packing.FACTORS, *_MEANING)
+_PACKED_KEYS = (*_KEYS, *packing.LIMITS)
 _NOTE = "upwell:attributes"  # Only a hand-made array lacks it.
 _FLOAT = re.compile(r"-?\d+(\.\d+(e[-+]\d+)?|e[-+]\d+)")  # As JSON has it.
 _FLAGS = ("flag_values", "flag_masks", "flag_meanings")
@@ -34,16 +35,15 @@ class Coding:
     dtype: str
     fill: bytes
     is_hand_made: bool
-    texts: tuple[str | None, ...]  # The stored attributes of `_KEYS`.
+    texts: tuple[str | None, ...]  # The stored attributes of `_KEYS` or `_PACKED_KEYS`.
 
     @classmethod
     def of(cls, field: Field) -> "Coding":
         known: Coding | None = field.coding
         if known is None:
-            texts, is_hand_made = (
-                tuple(map(field.attributes.get, _KEYS)),
-                _NOTE not in field.attributes,
-            )
+            keys = _PACKED_KEYS if field.attributes.keys() & packing.FACTORS else _KEYS
+            texts = tuple(map(field.attributes.get, keys))
+            is_hand_made = _NOTE not in field.attributes
             field.coding = known = _coding(field.dtype, field.fill, is_hand_made, texts)
         return known
 
@@ -53,7 +53,8 @@ class Coding:
     @functools.cached_property
     def attrs(self) -> dict[str, Any]:
         spec = _native.ArraySpec()
-        stored = {k: text for k, text in zip(_KEYS, self.texts, strict=True) if text is not None}
+        pairs = zip(_PACKED_KEYS, self.texts, strict=False)
+        stored = {key: text for key, text in pairs if text is not None}
         spec.dtype, spec.fill_value = self.dtype, self.fill
         spec.attributes = stored | ({} if self.is_hand_made else {_NOTE: "[]"})
         return cf_attrs(spec)
@@ -129,9 +130,17 @@ class Coding:
     def _markers(self) -> NDArray[Any]:
         return markers(self.attrs, np.dtype(self.dtype))
 
+    @functools.cached_property
+    def _limits(self) -> packing.Mask | None:
+        """Once counts are unpacked, nobody could tell those outside their valid range."""
+        if not self.attrs.keys() & packing.LIMITS:
+            return None
+        return packing.Mask.of(self.attrs, None, np.dtype(self.dtype))
+
     def values(self, cells: NDArray[Any]) -> NDArray[Any]:
         if cells.dtype.kind not in "SU":
-            return self._unpacked(cells)
+            values = self._unpacked(cells)
+            return np.where(self._limits.apply(cells), np.nan, values) if self._limits else values
         return np.where(np.isin(cells, self._markers), cells.dtype.type(), cells)
 
 

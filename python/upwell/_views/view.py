@@ -164,7 +164,7 @@ class _Builder:
                 return (label_of(field),)
             if (part, field.dims) not in known:
                 run = self._line.runs.get(part)
-                found = dict.fromkeys([run and run.label, *map(part.find, names)])
+                found = dict.fromkeys([run.label if run else None, *map(part.find, names)])
                 fitting = (own for own in found if own and _may_label(own, field))
                 known[part, field.dims] = tuple(map(label_of, fitting))
             return known[part, field.dims]

@@ -69,7 +69,7 @@ class _LazyDates(BackendArray):
         return self._as_announced(self.dates(counts, known), known)
 
     def _as_announced(self, dates: NDArray[Any], known: NDArray[np.bool_]) -> NDArray[Any]:
-        """xarray chooses a type for each block by its dates, and dask casts blocks with no check."""
+        """xarray chooses a type for each block by its dates, and dask casts them with no check."""
         if dates.dtype == self.dtype:
             return dates
         if dates.dtype.kind == self.dtype.kind:
@@ -115,8 +115,8 @@ def as_dates(
     if 2 < variable.size <= MAX_SAMPLED_DATES:
         with contextlib.suppress(Dropped):
             ends = cells[indexing.BasicIndexer((slice(None),) * variable.ndim)].ravel()
-    ends = ends[_known(dates.plain(ends))]
-    # These dates choose between NumPy's and cftime's. Without any, the calendar does.
+    ends = np.sort(ends[_known(dates.plain(ends))])
+    # The least and greatest choose between NumPy's and cftime's. Without any, the calendar does.
     sample = ends if ends.size else np.zeros(1, cells.dtype)
     modern = {"units": "days since 2000-01-01"} | {k: attrs[k] for k in ["calendar"] if k in attrs}
     dates.dtype = dates.decoded(sample, attrs if ends.size else modern).dtype
