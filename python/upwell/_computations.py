@@ -19,7 +19,7 @@ from dask.tokenize import tokenize
 from distributed import Client
 from distributed.shuffle._core import P2PBarrierTask
 
-from upwell._persisting import PERSISTED_PREFIX, holds, holds_handle
+from upwell._dask_graphs import PERSISTED_PREFIX, holds, holds_handle
 
 _WRITES = {("upwell._xarray.once", "Once")}
 

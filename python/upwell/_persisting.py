@@ -5,41 +5,17 @@ original would give the copy's cells. Here the copy gets names of its own.
 """
 
 import functools
-import gc
 import importlib.util
 import inspect
 import uuid
 from collections.abc import Callable, Mapping
-from types import FunctionType, MethodType
+from types import FunctionType
 from typing import Any
+
+from upwell._dask_graphs import PERSISTED_PREFIX, holds_handle
 
 # Begins the name of each dask array that xarray makes of a cluster's cells.
 NAME_PREFIX = "upwell-"
-PERSISTED_PREFIX = "persisted-"
-_HANDLES = {("upwell._array", "Array"), ("upwell._views.source", "Source")}
-
-
-def holds_handle(lazy: Any) -> bool:
-    """Whether it is a handle, or one lies in its layers or tasks, whatever those are called."""
-    return holds(lazy, _HANDLES)
-
-
-def holds(lazy: Any, kinds: set[tuple[str, str]]) -> bool:
-    """`kinds` are classes, by their modules and names."""
-    unseen, seen = [lazy], set()
-    while unseen:
-        kind = type(part := unseen.pop())
-        if (kind.__module__, kind.__name__) in kinds:
-            return True
-        is_layer = kind.__module__.startswith(("xarray.", "upwell.", "dask.")) or kind in (
-            dict,
-            tuple,
-            MethodType,
-        )
-        if is_layer and id(part) not in seen:
-            seen.add(id(part))
-            unseen += gc.get_referents(part)
-    return False
 
 
 def _reads_cells(layers: Mapping[Any, Any]) -> bool:

@@ -10,6 +10,7 @@ from typing import Any
 import xarray as xr
 
 from upwell import _persisting
+from upwell._dask_graphs import holds_handle
 from upwell._xarray.guards import only_for_speed
 from upwell._xarray.loading import read_together
 
@@ -49,7 +50,7 @@ def _named_apart(usual: Callable[..., Any], place: int) -> Callable[..., Any]:
 
     @functools.wraps(usual)
     def from_array(*args: Any, **options: Any) -> Any:
-        if place < len(args) <= place + 2 and _persisting.holds_handle(args[place]):
+        if place < len(args) <= place + 2 and holds_handle(args[place]):
             join_dask()
             label = str(options.get("name") or "").rpartition("-")[0] or "cells"
             options["name"] = f"{_persisting.NAME_PREFIX}{label}-{uuid.uuid4().hex}"
