@@ -15,9 +15,8 @@ manifest would have given snapshots fill from a cached chunk.
 
 **Cost.** A chunk with writes on a source that fails is read twice.
 
-**What is left.** `--refresh` still names the file as changed, which is true for snapshots. A Zarr store that was written again under its
-old name is refused, with the advice to use `--replace`, so that half of the script still fails. Accepting it would let a job that follows
-the store publish withdrawn steps again.
+**What is left.** `--refresh` still names the file as changed, which is true for snapshots. Until 0.5.0 a Zarr store that was written again under its
+old name was refused. It is taken if all its steps are withdrawn, the nodes find it changed, and the user says that it is finished. The first try asked only for the withdrawal, which let a job that follows
+the store publish withdrawn steps again. Such a store cannot be followed afterwards, since its old files are still listed.
 
-**Test.** `test_a_file_that_the_restart_wrote_again_spoils_no_other_steps` in `tests/python/test_attach.py`. The test after it, of a Zarr store,
-is expected to fail.
+**Test.** `test_a_file_that_the_restart_wrote_again_spoils_no_other_steps` in `tests/python/test_attach.py`, and the two after it. That of following is expected to fail.

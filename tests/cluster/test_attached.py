@@ -306,11 +306,8 @@ def too_large_to_checksum(path, kind):
 
 
 def attach_interrupted(db, source, name):
-    """As by Ctrl-C while it waits for the checksums."""
-    with (
-        mock.patch("upwell._files.attaching._take_checksums", side_effect=KeyboardInterrupt),
-        pytest.raises(KeyboardInterrupt),
-    ):
+    """As 0.5.0 left it, after Ctrl-C while it waited for the checksums."""
+    with mock.patch("upwell._files.attaching._take_checksums"):
         attach(db, source, name)
     return db[name]
 

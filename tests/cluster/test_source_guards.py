@@ -11,6 +11,7 @@ import zarr
 from harness import BINARY
 
 import upwell
+from upwell._files import attaching
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -158,7 +159,7 @@ def test_a_series_whose_last_store_was_not_noted_is_followed(db, folder, monkeyp
 
 
 @pytest.mark.parametrize("append", [False, True])
-def test_a_large_source_has_its_checksums_when_attach_returns(db, folder, append):
+def test_a_large_source_has_its_checksums_as_soon_as_it_shows(db, folder, append, monkeypatch):
     """It has 5 GiB, of which only a few steps take any room."""
     for name, length in [("small", 1), ("large", 1280)]:
         array = zarr.create_group(folder / name).create_array(
@@ -172,6 +173,8 @@ def test_a_large_source_has_its_checksums_when_attach_returns(db, folder, append
         array[:3] = array[-1] = 2
     if append:
         attach(db, folder / "small", "d")
+    take = attaching._take_checksums  # As if the command were killed once the cells show.
+    monkeypatch.setattr(attaching, "_take_checksums", lambda *given: "d" in db or take(*given))
     array = attach(db, folder / "large", "d", append=append, keep_order=True)["v"]
     for step in (1, 1279):
         (folder / f"large/v/c/{step}/0/0").chmod(0o400)

@@ -554,6 +554,7 @@ def test_a_file_that_the_restart_wrote_again_spoils_no_other_steps(
 def test_a_store_that_the_restart_wrote_again_takes_its_withdrawn_steps(store, attach, tmp_path):
     last = at_hours(tmp_path / "last.zarr", [12, 18], 0)
     attach([at_hours(tmp_path / "first.zarr", [0, 6], 0), last]).unpublish(2)
+    assert attach([], append=True, finished=True).latest() == 1
     shutil.rmtree(last)
     run = attach(at_hours(last, [12, 18], 100), append=True, finished=True)
     store.flush()

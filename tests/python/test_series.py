@@ -304,3 +304,37 @@ def test_flags_keep_their_meanings(load, tmp_path, key):
     for given, how in [(files, "replace"), (files[2], "append")]:
         with pytest.raises(ValueError, match=r"other flags for .'ice', 'land'. in .*2\.nc"):
             load(given, **{how: True})
+
+
+CHANGES = {
+    "units": lambda group: group["time"].attrs.update(units="days since 1999-12-01"),
+    "packing": lambda group: group["v"].attrs.update(scale_factor=0.25),
+    "grid": lambda group: group["x"].__setitem__(..., [1, 0]),
+    "restart": lambda group: group.append({"time": [1], "v": [[1, 1]]}),
+}
+
+
+@pytest.mark.parametrize("before", ["check_write_size"])
+@pytest.mark.parametrize("change", CHANGES)
+def test_an_append_goes_by_the_dataset_as_it_is_at_its_commit(
+    load, tmp_path, monkeypatch, change, before
+):
+    files = [tmp_path / f"{day}.nc" for day in range(2)]
+    for day, file in enumerate(files):
+        labels = {"time": ("time", [day], {"units": "days since 2000-01-01"}), "x": [0, 1]}
+        xr.Dataset({"v": (("time", "x"), [[2, 4]], {"scale_factor": 0.5})}, labels).to_netcdf(file)
+    group, real = load(files), getattr(appending, before)
+    group.unpublish(1)
+
+    def overtaken(*arguments):
+        monkeypatch.undo()
+        CHANGES[change](group)
+        return real(*arguments)
+
+    monkeypatch.setattr(appending, before, overtaken)
+    if change in ("grid", "restart"):
+        with pytest.raises(ValueError, match=r"differs|overlap"):
+            load(files[1], append=True)
+    else:
+        last = xr.load_dataset(load(files[1], append=True)).isel(time=[-1])
+        assert_equal(last, xr.load_dataset(files[1]))

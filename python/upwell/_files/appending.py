@@ -50,6 +50,11 @@ def infos_by_path(contents: Contents) -> dict[str, _native.ArrayInfo]:
     }
 
 
+def _facts(info: _native.ArrayInfo) -> tuple[Any, ...]:
+    withdrawn = [(run.start, run.stop) for run in info.withdrawn]
+    return info.id, info.spec.shape, info.spec.attributes, info.restarts, withdrawn
+
+
 def _as_source(session: Session, name: str, infos: dict[str, _native.ArrayInfo]) -> Source:
     source = Source(f"the dataset {name!r}")
     for path, info in infos.items():
@@ -164,6 +169,8 @@ class Append:
     def run(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         """Adds all steps in one commit, or none."""
         for _ in range(MAX_ATTEMPTS):
+            self._version = _native.log_place(self.session.client).version
+            self._compared: set[str] = set()  # The arrays whose cells the plan has gone by.
             self._around = Surroundings(self.session, Contents.fetch(self.session, self.name))
             ranks.check_one_rank(files, _attributes.decode(self._around.contents.attributes))
             self._infos = infos_by_path(self._around.contents)
@@ -173,12 +180,22 @@ class Append:
                 return self._attempt(files, dim, sort)
         raise Unavailable(f"other clients kept changing {self.name!r}; try again")
 
+    def _planned_on(self) -> dict[str, _native.ArrayInfo]:
+        """By their whole names, since some may stand in the groups above."""
+        compared = {name: self._around.arrays[name] for name in self._compared}
+        return compared | {info.spec.name: info for info in self._infos.values()}
+
     def _check_unchanged(self) -> Contents:
-        contents = Contents.fetch(self.session, self.name)
-        now = {path: (info.id, info.spec.shape) for path, info in infos_by_path(contents).items()}
-        if any(now.get(path) != (i.id, i.spec.shape) for path, i in self._infos.items()):
+        now = Surroundings(self.session, Contents.fetch(self.session, self.name))
+        planned = self._planned_on()
+        if any(
+            n not in now.arrays or _facts(now.arrays[n]) != _facts(i) for n, i in planned.items()
+        ):
             raise Overtaken
-        return contents
+        ids = [planned[name].id for name in self._compared]
+        if any(_native.written_since(self.session.client, self._version, ids, None).values()):
+            raise Overtaken
+        return now.contents
 
     def _filled(self, share: Share) -> NDArray[Any]:
         cells = spool(share.variable.shape, share.variable.dtype)
@@ -280,6 +297,7 @@ class Append:
                 _copy_layouts(latest[path], array)
             staging.merge(specs, swap, publish=False)
         now = infos_by_path(Contents.fetch(self.session, self.name))
+        self._compared -= {info.spec.name for info in old.values()}
         self._infos |= {
             path: now[path] for path in specs if now[path].spec.shape == specs[path].shape
         }
@@ -306,7 +324,7 @@ class Append:
             if path in stored.schema.variables:
                 if any(dim in file.schema.variables[path].dims for file in (stored, *family)):
                     continue
-                own = self._infos[path]
+                self._compared.add((own := self._infos[path]).spec.name)
                 if narrowing.is_narrowed(own.spec) and not self._differs(own, family, path, ()):
                     rounded.add(path)
                 if series.may_gain_dim(stored, path, dim):
@@ -316,6 +334,7 @@ class Append:
             sizes = {d: n for d, n in zip(dims, variable.shape, strict=False) if d}
             offer = Offer(group, name, sizes, path in labels, {dim: None})
             if info := self._around.find(group, name):
+                self._compared.add(info.spec.name)
                 offer = replace(offer, differs=functools.partial(self._differs, info, family, path))
             offers[offer] = path
         verdict = compare(self._around, list(offers), beside="join", remedy=_REMEDY)
@@ -366,6 +385,8 @@ class Append:
 
         def grow(draft: Draft) -> None:
             now = self._check_unchanged()
+            for info in self._planned_on().values():
+                draft.expect_labels(info)
             values = {path or next(iter(now.arrays)): cells for path, cells in steps.items()}
             runs = runs_holding(now, str(dim), values)
             append_to_all(self.session, draft, now, runs, values, may_repeat)

@@ -13,6 +13,7 @@ from upwell._files.recoding import Share
 from upwell._files.remote import attached_files
 from upwell._files.source import Source
 from upwell._schema import Variable
+from upwell.errors import DataLoss
 
 
 class _Steps(Promised):
@@ -36,20 +37,30 @@ def _is_coded_alike(stored: Variable, joined: Variable) -> bool:
 class AppendInPlace(appending.Append):
     finished: bool = False  # Whether the user says that no store is being appended to.
 
-    def _is_withdrawn(self, dim: str, start: int) -> bool:
-        """Whether no attached step stands from there on. A store there is as good as a new one."""
+    def _is_written_again(self, dim: str, start: int) -> bool:
+        """Whether the last store, which begins there, has changed after all its steps were
+        withdrawn. It is then as good as a new one."""
         labels = _native.labels_of(self._around.contents.listing(), dim)
-        firsts = [
-            info.withdrawn_from
+        infos = [
+            info
             for info in self._infos.values()
             if info.source and info.spec.order == dim and info.id not in labels
         ]
-        return bool(firsts) and all(first is not None and first <= start for first in firsts)
+        if not self.finished or any(
+            i.withdrawn_from is None or i.withdrawn_from > start for i in infos
+        ):
+            return False
+        try:
+            for info in infos:
+                self.session.writer().prepare_source(info.id, info.order_dim, [])
+        except DataLoss:
+            return True
+        return False
 
     def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         last = following.last_stores(self.session, self._infos)
         stores = [file for file in files if file.file in last and file.is_store]
-        stores = [store for store in stores if not self._is_withdrawn(*last[store.file])]
+        stores = [store for store in stores if not self._is_written_again(*last[store.file])]
         new = [file for file in files if not any(file is store for store in stores)]
         if not self.finished:
             in_place.check_ended(self.session, new)

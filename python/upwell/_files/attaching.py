@@ -14,7 +14,7 @@ from upwell import _native
 from upwell._array import Array
 from upwell._catalog import Contents
 from upwell._cluster import Cluster
-from upwell._commit import Draft, commit
+from upwell._commit import Draft, after_commit, commit
 from upwell._files import in_place, overwrites, remote
 from upwell._files.finding import StrPath, expand
 from upwell._files.labels import label_variables
@@ -27,7 +27,7 @@ from upwell._interrupts import threads as interruptible_threads
 from upwell._schema import Variable, array_specs, group_attributes
 from upwell._session import Session
 from upwell._staging import Staging
-from upwell.errors import Error
+from upwell.errors import DataLoss, Error
 
 DEFAULT_WORKERS = min(32, 2 * _native.usable_cores())
 MAX_ARRAYS_AT_ONCE = 32
@@ -135,22 +135,29 @@ def _attached_ends(session: Session, name: str) -> dict[int, int]:
 
 
 def _take_checksums(
-    session: Session, name: str, known: dict[int, int], progress: bool | None
+    session: Session,
+    name: str,
+    known: dict[int, int],
+    progress: bool | None,
+    tolerated: type[Error],
 ) -> None:
-    """Of what lies past the `known` ends. The dataset stands already, so a failure only warns."""
-    try:
-        new = [id_ for id_, end in _attached_ends(session, name).items() if end > known.get(id_, 0)]
-        with (
-            progress_bar("checksums", len(new), progress, "array") as bar,
-            interruptible_threads(MAX_ARRAYS_AT_ONCE) as pool,
-        ):
-            for _ in pool.map(session.client.checksum_source, new, [known.get(n, 0) for n in new]):
-                bar.update(1)
-    except Error as error:
-        warnings.warn(
-            f"{name!r} is attached, but lacks some checksums ({error}); --refresh takes them",
-            stacklevel=1,
-        )
+    """Of what lies past the `known` ends. A damaged file must not keep all the others out, so a
+    `tolerated` error only warns."""
+
+    def take(array: int) -> None:
+        try:
+            session.client.checksum_source(array, known.get(array, 0))
+        except tolerated as error:
+            problem = f"the dataset lacks some checksums ({error}); --refresh takes them"
+            warnings.warn(problem, stacklevel=1)
+
+    new = [id_ for id_, end in _attached_ends(session, name).items() if end > known.get(id_, 0)]
+    with (
+        progress_bar("checksums", len(new), progress, "array") as bar,
+        interruptible_threads(MAX_ARRAYS_AT_ONCE) as pool,
+    ):
+        for _ in pool.map(take, new):
+            bar.update(1)
 
 
 def attach_files(
@@ -178,8 +185,7 @@ def attach_files(
     It refuses steps with any missing cell, unless `finished` says that their writer has ended.
     A new store needs `finished` only if its last step lacks a chunk that its first has.
     `replace` refuses an attached dataset that has been written or edited, unless `discard_writes`.
-    Once the dataset stands, the nodes read the new cells for their checksums. The call waits for
-    that.
+    Before the new cells show, the nodes read them once for their checksums.
     """
     if append and replace:
         raise ValueError("an attach either appends or replaces; pass only one of them")
@@ -209,6 +215,9 @@ def attach_files(
 
             appender = AppendInPlace(session, name, pool, 2 * workers, check, finished=finished)
             appender.run(scanned, dim, not keep_order)
+            # Some are left only if the source was very slow. The steps stand already.
+            with after_commit(f"{name!r} has its new steps"):
+                _take_checksums(session, name, known, progress, Error)
         else:
             if not finished:
                 in_place.check_ended(session, scanned)
@@ -221,9 +230,9 @@ def attach_files(
             with staging.attempt(resumable=False):
                 _create(session, staging, pool, source, dim, append)
                 check()
+                _take_checksums(session, staging.hidden_name, {}, progress, DataLoss)
                 watch = functools.partial(overwrites.watch, session, staging.hidden_name)
                 staging.finish(first=check_replaceable, last=watch)
-    _take_checksums(session, name, known, progress)
     return cluster[name]
 
 

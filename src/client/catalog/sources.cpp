@@ -17,6 +17,9 @@ constexpr std::size_t kRequestBytes = 8 * kMiB;
 // A node lists a store of millions of chunks in one call.
 constexpr Duration kListingPerChunk = 1ms;
 constexpr Duration kLongestListing = 1h;
+// An append waits for the checksums of a source that is at least this fast.
+constexpr double kSlowestSourceBytesPerS = 4 * kMiB;
+constexpr double kSlowestSourceChunksPerS = 64;
 
 Task<Result<pb::BrowseResponse>> Browse(Client& client, const pb::BrowseRequest& request) {
   co_return co_await AskAnyNode<BrowseMethod>(client, request, "look at the source");
@@ -37,17 +40,31 @@ Task<Result<pb::ExtendManifestResponse>> Extend(Client& client, const ArrayEntry
         Range{0, array.spec.shape[dim], array.layout->chunk_shape[dim]}.count());
   const auto listing = std::llround(std::min<double>(chunks, kLongestListing / kListingPerChunk));
   co_return co_await AskAnyNode<ExtendManifestMethod>(
-      client, request, "attach the source", kLongestChecksumming + listing * kListingPerChunk);
+      client, request, "attach the source",
+      kLongestChecksumming + listing * kListingPerChunk + 1s * request.checksumming_s());
+}
+
+std::int64_t SecondsToRead(const ArrayEntry& array, int axis, std::int64_t steps) {
+  auto bytes = static_cast<double>(array.layout->cell_bytes());
+  double chunks = 1;
+  for (int dim = 0; dim < array.layout->rank; ++dim) {
+    const std::int64_t length = dim == axis ? steps : array.spec.shape[dim];
+    bytes *= static_cast<double>(length);
+    chunks *= static_cast<double>(Range{0, length, array.layout->chunk_shape[dim]}.count());
+  }
+  const double seconds = bytes / kSlowestSourceBytesPerS + chunks / kSlowestSourceChunksPerS;
+  return std::llround(std::min<double>(seconds, kLongestAskedChecksumming / 1s));
 }
 
 // Adds the slabs to the source's manifest.
 Task<Status> AddSlabs(Client& client, const ArrayEntry& array, std::vector<pb::SourcePart> slabs,
-                      pb::Attach& attach) {
+                      pb::Attach& attach, std::int64_t checksumming_s = 0) {
   pb::Source& source = *attach.mutable_source();
   for (auto slab = slabs.begin(); slab != slabs.end();) {
     pb::ExtendManifestRequest request;
     request.set_array(attach.array());
     request.set_axis(source.axis());
+    request.set_checksumming_s(checksumming_s);
     *request.mutable_top() = source.top();
     for (std::size_t bytes = 0; slab != slabs.end() && bytes < kRequestBytes; ++slab)
       bytes += (*request.add_parts() = std::move(*slab)).ByteSizeLong();
@@ -151,7 +168,11 @@ Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis
     source.set_last_start(part.start - part.skipped_steps);
     std::ranges::move(slabs, std::back_inserter(all));
   }
-  UPWELL_CO_TRY(co_await AddSlabs(client, entry, std::move(all), attach));
+  // Appended steps show with their commit, so their checksums must be in it.
+  const std::int64_t steps =
+      entry.AwaitsSource() ? 0 : std::max<std::int64_t>(next - attach.start(), 0);
+  UPWELL_CO_TRY(
+      co_await AddSlabs(client, entry, std::move(all), attach, SecondsToRead(entry, axis, steps)));
   // Only after the listing, so that a change of the store is either in that or noticed.
   if (!entry.AwaitsSource() && entry.source && (parts.empty() || parts.front().skipped_steps > 0))
     UPWELL_CO_TRY(co_await Compare(client, array, /*followed=*/true));

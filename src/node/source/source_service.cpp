@@ -123,7 +123,7 @@ Task<Result<std::shared_ptr<const ArrayEntry>>> SourceService::FindWritable(Arra
 
 Task<Result<std::vector<pb::SourcePart>>> SourceService::Record(AttachedArray array,
                                                                 std::vector<pb::SourcePart> parts,
-                                                                bool renew) {
+                                                                bool renew, Duration checksumming) {
   const int axis = array.source->axis();
   std::vector<std::vector<pb::SourcePart>> slabs(parts.size());
   UPWELL_CO_TRY(co_await ForEach(parts.size(), kFilesAtOnce, [&](std::size_t i) -> Task<Status> {
@@ -152,8 +152,9 @@ Task<Result<std::vector<pb::SourcePart>>> SourceService::Record(AttachedArray ar
       whole_bytes <= kSmallBytes ? 0 : FirstRewrittenStep(parts.back(), axis);
   if (CostBytes(parts.back(), *array.layout, axis, first) <= kMostRewrittenBytes)
     co_await checksum({first, kMaxExtent}, kLongestChecksumming - kLongestHeadStart);
-  if (whole_bytes <= kMediumBytes && !store_.IsBucket(parts.back().path()))
-    co_await checksum({0, first}, kLongestHeadStart);
+  if ((whole_bytes <= kMediumBytes || checksumming > 0s) && !store_.IsBucket(parts.back().path()))
+    co_await checksum({0, checksumming > 0s ? kMaxExtent : first},
+                      kLongestHeadStart + checksumming);
   co_return parts;
 }
 
@@ -203,7 +204,9 @@ Answered<ExtendManifestMethod> SourceService::Extend(const pb::ExtendManifestReq
     UPWELL_CO_TRY(parts);
     if (!parts->empty()) top->Clear();
   }
-  parts = co_await Record({array.layout, source}, *std::move(parts), request.renew());
+  const Duration checksumming =
+      1s * std::clamp<std::int64_t>(request.checksumming_s(), 0, kLongestAskedChecksumming / 1s);
+  parts = co_await Record({array.layout, source}, *std::move(parts), request.renew(), checksumming);
   UPWELL_CO_TRY(parts);
 
   const auto uploads = archive_.BeginUploads(ManifestPrefix(id));

@@ -47,7 +47,8 @@ class SourceService {
   Task<Result<std::vector<pb::SourcePart>>> PartsToRenew(AttachedArray array);
   // The parts with the listings and checksums by which a change will be noticed.
   Task<Result<std::vector<pb::SourcePart>>> Record(AttachedArray array,
-                                                   std::vector<pb::SourcePart> parts, bool renew);
+                                                   std::vector<pb::SourcePart> parts, bool renew,
+                                                   Duration checksumming);
 
   const LogView& log_;
   Barriers& barriers_;
