@@ -143,8 +143,10 @@ class Catalog {
   void Preserve(const std::string& name, Version version);
   // The same afterwards, for a snapshot that was added later. `before` is what the edits met.
   void PreserveSince(const Catalog& before, Version version);
-  // Call once some moments have left the name out.
-  void ForgetUnseen(const std::string& name) { history_.ForgetUnseen(name); }
+  // Call once some moments up to that version have left the name out.
+  void ForgetUnseen(const std::string& name, Version through) {
+    history_.ForgetUnseen(name, through);
+  }
   // Each replaces what had that id or name. A null group or snapshot only removes it.
   void Put(std::shared_ptr<const ArrayEntry> entry);
   void PutGroup(const std::string& name, std::shared_ptr<const Attributes> attributes);

@@ -75,7 +75,7 @@ void CatalogHistory::RemoveSnapshot(const std::string& subject, Version version,
   const bool has_next =
       next != snapshots_.end() && next->first.first == subject && sees_as_much(next->second);
   // A moment is old when it ends, so most of the later entries are other subjects'.
-  if (is_moment && !has_next) return ForgetUnseen(subject);
+  if (is_moment && !has_next) return ForgetUnseen(subject, version);
   const Version stop = has_next ? After(next->first.second) : kLatest;
   std::vector<Entry> unseen;
   for (auto entry = by_until_.lower_bound({version, ""});
@@ -88,17 +88,27 @@ void CatalogHistory::RemoveSnapshot(const std::string& subject, Version version,
   for (const Entry& former : unseen) Remove(*former);
 }
 
-void CatalogHistory::ForgetUnseen(const std::string& name) {
+void CatalogHistory::ForgetUnseen(const std::string& name, Version through) {
   std::vector<Entry> unseen;
   const auto look = [&](const std::string& first, const std::string& stop) {
     for (auto entry = by_name_.lower_bound({first, Version{}});
-         entry != by_name_.end() && entry->first.first < stop; ++entry) {
-      if (!NewestViewer(entry->first.first, entry->first.second)) unseen.push_back(entry->second);
+         entry != by_name_.end() && entry->first.first < stop;) {
+      const FormerEntry& former = *entry->second;
+      if (!NewestViewer(former.name, former.until)) unseen.push_back(entry->second);
+      ++entry;
+      if (former.until > through && entry != by_name_.end() && entry->first.first == former.name)
+        entry = by_name_.lower_bound({former.name, kLatest});
     }
   };
   look(name, name + '\0');
   look(name + '/', name + char{'/' + 1});
   for (const Entry& former : unseen) Remove(*former);
+}
+
+std::int64_t CatalogHistory::CountWithin(const std::string& name) const {
+  if (name.empty()) return std::ssize(by_name_);
+  const auto before = [this](const std::string& one) { return by_name_.CountBefore({one, {}}); };
+  return before(name + '\0') - before(name) + before(name + char{'/' + 1}) - before(name + '/');
 }
 
 void CatalogHistory::Add(FormerEntry former) {

@@ -49,8 +49,11 @@ class CatalogHistory {
   void AddSnapshot(const std::string& subject, Version version,
                    std::shared_ptr<const pb::Moment> moment);
   void RemoveSnapshot(const std::string& subject, Version version, bool is_moment);
-  // Removes the entries at and below the name that no snapshot sees.
-  void ForgetUnseen(const std::string& name);
+  // Removes the entries at and below the name that no snapshot sees. It looks only at those which
+  // one up to that version may have seen.
+  void ForgetUnseen(const std::string& name, Version through);
+  // How many entries lie at and below the name.
+  std::int64_t CountWithin(const std::string& name) const;
 
   // Whether some snapshot sees what the name stands for now. If so, `Add` that before an edit.
   bool IsSeen(const std::string& name) const { return NewestViewer(name, kLatest).has_value(); }

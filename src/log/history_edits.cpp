@@ -25,7 +25,7 @@ bool HasRoomForKeep(const MomentBook& book, const std::string& name) {
 }
 
 Status SetKeep(const MomentBook& book, const Rights& rights, const std::string& name,
-               std::int64_t keep_us) {
+               std::int64_t keep_us, pb::HistoryEdit::Extent extent) {
   const auto& [state, catalog, settings] = book;
   if (!catalog.Has(name)) return NoSuch("array or group", name);
   if (keep_us < 0 || keep_us > kLongestKeepUs)
@@ -39,6 +39,7 @@ Status SetKeep(const MomentBook& book, const Rights& rights, const std::string& 
                  "{} names have said how long their history is; say it for a group above them",
                  kMaxHistorySettings);
   }
+  if (keep_us == 0 && extent == pb::HistoryEdit::SLICE) return Purge(book, rights, name, extent);
   if (state.level < Level::kRelease06) {
     const std::int64_t whole_from_us = state.history.now_us - KeepUsOf(settings, name);
     pb::HistorySetting& setting = EditSetting(settings, name);
@@ -49,19 +50,10 @@ Status SetKeep(const MomentBook& book, const Rights& rights, const std::string& 
                 StampBefore(state.history.clock.now(), marked_us));
   }
   EditSetting(settings, name).set_keep_us(keep_us);
-  if (keep_us == 0) Purge(book, rights, name);
+  if (keep_us == 0) UPWELL_TRY(Purge(book, rights, name, extent));
   for (const MomentPtr& old : MomentsOf(catalog, name))
     book.Put(*old, *old->moment, DeedsOf(*old->moment));
   return {};
-}
-
-void PurgeEverything(const MomentBook& book) {
-  for (const auto& [key, moment] : book.state.catalog->moments()) {
-    if (book.state.level < Level::kRelease06)
-      EditSetting(book.settings, moment->subject).set_whole_from_us(book.state.history.now_us);
-    book.End(moment);
-  }
-  EndServedSnapshots(book, "");
 }
 
 void JoinRepeatsAfter(const MomentBook& book, Version version) {
@@ -85,17 +77,16 @@ Status EditHistory(const LogState& state, const Rights& rights, const pb::Histor
   const bool is_level6 = state.level >= Level::kRelease06;
   switch (edit.kind_case()) {
     case pb::HistoryEdit::kKeepUs:
-      return SetKeep(book, rights, edit.name(), edit.keep_us());
+      return SetKeep(book, rights, edit.name(), edit.keep_us(),
+                     is_level6 ? edit.extent() : pb::HistoryEdit::WHOLE);
     case pb::HistoryEdit::kPurge:
-      if (edit.name().empty()) {
-        PurgeEverything(book);
-      } else {
-        UPWELL_TRY(CheckName(edit.name()));
-        Purge(book, rights, edit.name());
-      }
-      return {};
+      if (!edit.name().empty()) UPWELL_TRY(CheckName(edit.name()));
+      return Purge(book, rights, edit.name(), edit.extent());
     case pb::HistoryEdit::kExpire:
       for (const auto& [key, moment] : state.catalog->moments()) {
+        const std::int64_t freed =
+            state.catalog->history().CountWithin("") - catalog.history().CountWithin("");
+        if (is_level6 && freed >= kFormersFreedAtOnce) break;
         if (HasExpired(state, *moment, is_level6 ? edit.date_us() : state.history.now_us))
           book.End(moment);
       }

@@ -41,14 +41,6 @@ bool FitCatalogLimits(const MomentBook& book) {
   return catalog.moments().size() < count;
 }
 
-std::int64_t CountFormersOf(const Catalog& catalog, const std::string& subject) {
-  const auto before = [&](const std::string& name) {
-    return catalog.history().by_name().CountBefore({name, Version{}});
-  };
-  return before(subject + '\0') - before(subject) + before(subject + char{'/' + 1}) -
-         before(subject + '/');
-}
-
 struct HistoryWeight {
   std::int64_t resident_bytes = 0;  // Of all subjects that have moments.
   MomentPtr oldest_of_heaviest;
@@ -61,7 +53,7 @@ HistoryWeight WeighHistory(const Catalog& catalog) {
       std::max<std::int64_t>(std::ssize(catalog.history().by_name()), 1);
   std::int64_t most = 0;
   for (const MomentPtr& oldest : OldestMoments(catalog)) {
-    const std::int64_t count = CountFormersOf(catalog, oldest->subject);
+    const std::int64_t count = catalog.history().CountWithin(oldest->subject);
     weight.resident_bytes += count * bytes_each;
     if (count > most) std::tie(most, weight.oldest_of_heaviest) = std::pair(count, oldest);
   }

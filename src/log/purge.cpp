@@ -18,10 +18,13 @@ std::vector<CatalogHistory::Entry> FormerNamesOf(const Catalog& catalog, const s
            IsWithin(catalog.LatestName(former->id(), former->name), name);
   };
   std::vector<CatalogHistory::Entry> found;
+  const FormerEntry* stayed = nullptr;
   for (const auto& [key, former] : catalog.history().by_name()) {
+    if (IsWithin(key.first, name)) continue;
+    if (stayed != nullptr && stayed->name == former->name && stayed->id() == former->id()) continue;
+    stayed = has_moved_in(former.get()) ? nullptr : former.get();
     const Version until{Raw(former->until) - 1};
-    if (has_moved_in(former.get()) &&
-        !has_moved_in(catalog.history().At(ParentOf(former->name), until))) {
+    if (stayed == nullptr && !has_moved_in(catalog.history().At(ParentOf(former->name), until))) {
       found.push_back(former);
     }
   }
@@ -31,6 +34,13 @@ std::vector<CatalogHistory::Entry> FormerNamesOf(const Catalog& catalog, const s
 // Level 5 takes out all that lay below a former name, whoever asks.
 void PurgeAtLevel5(const MomentBook& book, const std::string& name) {
   Catalog& catalog = book.catalog;
+  if (name.empty()) {
+    for (const auto& [key, moment] : book.state.catalog->moments()) {
+      EditSetting(book.settings, moment->subject).set_whole_from_us(book.state.history.now_us);
+      book.End(moment);
+    }
+    return;
+  }
   // By name, the moments in which it stands for what is purged. None means all.
   std::map<std::string, std::optional<std::set<Version>>> purged{{name, std::nullopt}};
   for (const auto& former : FormerNamesOf(catalog, name)) {
@@ -47,7 +57,7 @@ void PurgeAtLevel5(const MomentBook& book, const std::string& name) {
       setting.set_whole_from_us(std::max(setting.whole_from_us(), moment->moment->last_us() + 1));
       book.LeaveOut(moment, {called});
     }
-    catalog.ForgetUnseen(called);
+    catalog.ForgetUnseen(called, kLatest);
   }
 }
 
@@ -76,57 +86,93 @@ std::set<std::string> NamesThatMovedInto(const Catalog& catalog, const Rights& r
   return tops;
 }
 
-std::vector<std::pair<std::string, MomentPtr>> ServedSnapshots(const Catalog& catalog) {
-  std::vector<std::pair<std::string, MomentPtr>> served;
-  for (auto entry = catalog.snapshots.lower_bound(std::string(kServedPrefix));
-       entry != catalog.snapshots.end() && entry->first.starts_with(kServedPrefix); ++entry) {
-    if (!entry->second->lasting) served.emplace_back(*entry);
+class Purger {
+ public:
+  Purger(const MomentBook& book, const Rights& rights, const std::string& name)
+      : book_(book), rights_(rights), name_(name) {
+    if (name_.empty()) return;
+    for (const auto& former : FormerNamesOf(before_, name_)) {
+      names_.insert(former->name);
+      moved_.insert(former.get());
+    }
   }
-  return served;
-}
+
+  Status Run(pb::HistoryEdit::Extent extent) const {
+    std::int64_t formers = 0;
+    std::map<std::string, std::vector<std::string>> by_subject;
+    for (const std::string& called : names_) {
+      formers += before_.history().CountWithin(called);
+      by_subject[SubjectOf(called)].push_back(called);
+    }
+    if (extent == pb::HistoryEdit::UNLESS_LARGE && formers > 2 * kFormersFreedAtOnce)
+      return {Code::kLimitExceeded, "that history is to be purged in slices"};
+
+    std::int64_t work = 0;
+    Version through{};
+    for (const auto& [key, moment] : before_.moments()) {
+      if (extent == pb::HistoryEdit::SLICE && work >= kFormersFreedAtOnce) break;
+      std::set<std::string> left_out;
+      if (name_.empty()) left_out.insert(moment->subject);
+      for (const std::string& called : by_subject[moment->subject])
+        left_out.merge(NamesToLeaveOut(*moment, called));
+      if (left_out.empty()) continue;
+      for (const std::string& called : left_out)
+        work +=
+            1 + before_.history().CountWithin(called) / CountMomentsOf(before_, moment->subject);
+      book_.LeaveOut(moment, {left_out.begin(), left_out.end()});
+      through = moment->version;
+    }
+    for (const std::string& called : names_) book_.catalog.ForgetUnseen(called, through);
+    if (extent == pb::HistoryEdit::SLICE)
+      return work > 0 ? Status() : Status(Code::kNotFound, "no moment has that name");
+    EndServedSnapshots();
+    return {};
+  }
+
+ private:
+  std::set<std::string> NamesToLeaveOut(const SnapshotEntry& moment,
+                                        const std::string& called) const {
+    if (called != name_) {
+      if (!moved_.contains(before_.history().At(called, moment.version))) return {};
+      return NamesThatMovedInto(before_, rights_, moment, called, name_);
+    }
+    const auto is_within = [this](const pb::Deed& deed) { return IsWithin(deed.name(), name_); };
+    if (moment.Sees(name_) && (is_known_ || std::ranges::any_of(moment.moment->deeds(), is_within)))
+      return {name_};
+    return {};
+  }
+
+  void EndServedSnapshots() const {
+    for (auto entry = before_.snapshots.lower_bound(std::string(kServedPrefix));
+         entry != before_.snapshots.end() && entry->first.starts_with(kServedPrefix); ++entry) {
+      const SnapshotEntry& snapshot = *entry->second;
+      const auto is_held = [&](const std::string& called) {
+        if (called != name_) return !NamesToLeaveOut(snapshot, called).empty();
+        return !before_.ForEachBelow(name_, &snapshot, std::nullopt,
+                                     [](const NamedEntry& /*entry*/) { return false; });
+      };
+      if (!snapshot.lasting && std::ranges::any_of(names_, is_held))
+        book_.catalog.PutSnapshot(entry->first, nullptr);
+    }
+  }
+
+  const MomentBook& book_;
+  const Rights& rights_;
+  const std::string& name_;
+  const Catalog before_ = book_.catalog;
+  // Otherwise each purge of a mistyped name would make every moment longer.
+  const bool is_known_ = before_.Has(name_) || before_.history().At(name_, Version{}) != nullptr;
+  std::set<std::string> names_{name_};  // With its former ones.
+  std::set<const FormerEntry*> moved_;  // What those stood for.
+};
 
 }  // namespace
 
-void EndServedSnapshots(const MomentBook& book, const std::string& name) {
-  if (book.state.level < Level::kRelease06) return;
-  for (const auto& [called, snapshot] : ServedSnapshots(book.catalog)) {
-    if (!book.catalog.ForEachBelow(name, snapshot.get(), std::nullopt,
-                                   [](const NamedEntry& /*entry*/) { return false; }))
-      book.catalog.PutSnapshot(called, nullptr);
-  }
-}
-
-void Purge(const MomentBook& book, const Rights& rights, const std::string& name) {
-  if (book.state.level < Level::kRelease06) return PurgeAtLevel5(book, name);
-  const Catalog catalog = book.catalog;
-  std::map<std::string, std::set<std::string>> by_moment;
-  // Otherwise each purge of a mistyped name would make every moment longer.
-  const bool is_known = catalog.Has(name) || catalog.history().At(name, Version{}) != nullptr;
-  const auto is_within = [&name](const pb::Deed& deed) { return IsWithin(deed.name(), name); };
-  for (const MomentPtr& moment : MomentsOfSubject(catalog, SubjectOf(name))) {
-    if (moment->Sees(name) && (is_known || std::ranges::any_of(moment->moment->deeds(), is_within)))
-      by_moment[NameOfMoment(*moment)].insert(name);
-  }
-  std::set<std::string> names{name};
-  for (const auto& former : FormerNamesOf(catalog, name)) {
-    const std::string& called = *names.insert(former->name).first;
-    for (MomentPtr moment = MomentBefore(catalog, SubjectOf(called), former->until);
-         moment && catalog.history().At(called, moment->version) == former.get();
-         moment = MomentBefore(catalog, moment->subject, moment->version)) {
-      by_moment[NameOfMoment(*moment)].merge(
-          NamesThatMovedInto(catalog, rights, *moment, called, name));
-    }
-    for (const auto& [served, snapshot] : ServedSnapshots(book.catalog)) {
-      if (!NamesThatMovedInto(catalog, rights, *snapshot, called, name).empty())
-        book.catalog.PutSnapshot(served, nullptr);
-    }
-  }
-  for (const auto& [moment, left_out] : by_moment) {
-    if (!left_out.empty())
-      book.LeaveOut(catalog.snapshots.at(moment), {left_out.begin(), left_out.end()});
-  }
-  EndServedSnapshots(book, name);
-  for (const std::string& called : names) book.catalog.ForgetUnseen(called);
+Status Purge(const MomentBook& book, const Rights& rights, const std::string& name,
+             pb::HistoryEdit::Extent extent) {
+  if (book.state.level >= Level::kRelease06) return Purger(book, rights, name).Run(extent);
+  PurgeAtLevel5(book, name);
+  return {};
 }
 
 }  // namespace upwell

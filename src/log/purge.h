@@ -5,11 +5,12 @@
 
 namespace upwell {
 
-// What has the name now, or had it last, also goes under its former names, where `rights` may write
-// those.
-void Purge(const MomentBook& book, const Rights& rights, const std::string& name);
+// About so many former entries go with one record, if the work can be cut. Each takes some 10 us.
+inline constexpr std::int64_t kFormersFreedAtOnce = 10'000;
 
-// Ends the snapshots from which servers give out anything at or below the name.
-void EndServedSnapshots(const MomentBook& book, const std::string& name);
+// "" stands for everything. What has the name now, or had it last, also goes under its former
+// names, where `rights` may write those. The snapshots end from which servers give out any of it.
+Status Purge(const MomentBook& book, const Rights& rights, const std::string& name,
+             pb::HistoryEdit::Extent extent);
 
 }  // namespace upwell

@@ -30,7 +30,17 @@ Task<Result<std::int64_t>> MeasureAheadUs(Client& client, pb::HistoryRequest req
 Task<Status> CommitHistoryEdit(Client& client, std::string name, pb::Edit edit, bool* in_doubt) {
   if (!name.empty()) UPWELL_CO_TRY(CheckNameOrReference(name));
   edit.mutable_history()->set_name(std::move(name));
-  co_return (co_await CommitEdit(client, std::move(edit), in_doubt)).status();
+  const auto commit = [&](pb::HistoryEdit::Extent extent) -> Task<Status> {
+    edit.mutable_history()->set_extent(extent);
+    co_return (co_await CommitEdit(client, edit, in_doubt)).status();
+  };
+  for (;;) {
+    const Status whole = co_await commit(pb::HistoryEdit::UNLESS_LARGE);
+    if (whole.code() != Code::kLimitExceeded) co_return whole;
+    const Status slice = co_await commit(pb::HistoryEdit::SLICE);
+    if (slice.code() == Code::kNotFound) co_return co_await commit(pb::HistoryEdit::WHOLE);
+    UPWELL_CO_TRY(slice);
+  }
 }
 
 }  // namespace

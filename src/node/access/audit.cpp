@@ -82,12 +82,28 @@ std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& c
   return deeds;
 }
 
+void Auditor::NoteWhatGaveWay(const char* again) {
+  const LogState& state = log_.state();
+  auto said = std::exchange(gave_way_until_us_, {});
+  for (const auto& [name, setting] : state.history.settings) {
+    if (setting.gave_way_for() < pb::HistorySetting::CATALOG) continue;
+    gave_way_until_us_[name] = setting.whole_from_us();
+    if (said[name] == setting.whole_from_us()) continue;
+    spdlog::warn(
+        "audit: the oldest history of {} gave way, since {} lacks its room (version {}{})",
+        name.empty() ? "some names" : fmt::format("{:?}", name),
+        setting.gave_way_for() == pb::HistorySetting::MEMORY ? "a node's memory" : "the catalog",
+        Raw(state.version), again);
+  }
+}
+
 void Auditor::OnRecord(const AppliedRecord& applied) {
   const pb::Change& change = applied.record.change();
   const pb::Author& author = change.author();
   if (!applied.outcome.status.ok()) return;
   // A record may have been logged just as every node went down, so a restart repeats the lines.
   const char* again = log_.self() == MemberId{} ? ", replayed at start" : "";
+  if (log_.state().last_freed == applied.outcome.version) NoteWhatGaveWay(again);
   if (author.user().empty() && applied.deeds.empty()) {
     if (change.edits_size() != 1 || !change.edits(0).history().has_forget_through()) return;
     const pb::HistoryEdit& edit = change.edits(0).history();

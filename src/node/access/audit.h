@@ -1,6 +1,7 @@
 // Says who overwrote, deleted, replaced, dropped or released what.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -21,10 +22,14 @@ class Auditor {
   void OnRecord(const AppliedRecord& applied);
 
  private:
+  // For the moments that the log ends by itself.
+  void NoteWhatGaveWay(const char* again);
+
   const LogView& log_;
   // The users and arrays whose overwrites have a line for this second of the log.
   std::set<std::pair<std::string, std::string>> overwriting_;
   std::int64_t second_ = 0;
+  std::map<std::string, std::int64_t> gave_way_until_us_;  // By name, as the last line said.
 };
 
 }  // namespace upwell

@@ -68,8 +68,7 @@ Task<> Archiver::ArchiveShard(ShardId shard) {
     Status status = seen ? Status() : (co_await archive_.Enter()).status();
     pieces_.SpreadRoomOver(kRoundTripsPerRoot * archive_.round_trip());
     if (status.ok()) NoteHeadway();
-    if (status.ok() && IsDue(shard))
-      status = co_await ArchiveSlice(shard, ViewsOf(log_.machine().checkpoint()));
+    if (status.ok() && IsDue(shard)) status = co_await ArchiveSlice(shard, ViewsOfCheckpoint());
     if (!Overtaken(status)) {
       if (!status.ok() && trouble().ok()) spdlog::warn("write-back failed: {}", status.message());
       busy_[shard] = status;
@@ -82,13 +81,21 @@ Task<> Archiver::ArchiveShard(ShardId shard) {
     }
   }
   busy_.erase(shard);
+  if (busy_.empty()) checkpoint_views_ = {};
+}
+
+const ReadableViews& Archiver::ViewsOfCheckpoint() {
+  const LogState& checkpoint = log_.machine().checkpoint();
+  if (checkpoint_views_.empty() || checkpoint_views_.back().version != checkpoint.version)
+    checkpoint_views_ = ViewsOf(checkpoint);
+  return checkpoint_views_;
 }
 
 // A checkpoint ends with its slowest shard and then its recovery point, and the archive would idle
 // for some 25 round trips. So with a backlog, the next one's first slice is sent meanwhile. It is
 // built as if a checkpoint had been taken now, and its root waits for the real one.
 Task<Status> Archiver::ArchiveAhead(ShardId shard) {
-  const std::vector<ReadableView> views = ViewsOf(log_.state());
+  const ReadableViews views = ViewsOf(log_.state());
   const ShardRoot base = log_.RootOf(shard);
   UPWELL_CO_LET(slice, co_await packer_.NextSlice(base.shard, views, SliceBytes(), FillsSets()));
   if (slice.through == views.back().version || log_.RootOf(shard).revision != base.revision)
@@ -96,7 +103,7 @@ Task<Status> Archiver::ArchiveAhead(ShardId shard) {
   co_return co_await ArchiveSlice(shard, views);
 }
 
-Task<Status> Archiver::ArchiveSlice(ShardId shard, std::vector<ReadableView> views) {
+Task<Status> Archiver::ArchiveSlice(ShardId shard, ReadableViews views) {
   const ShardRoot base = log_.RootOf(shard);
   co_return co_await roots_.Advance(
       base, views, [&](ShardUpdate& update) { return AddSlice(update, base, views); });
@@ -106,7 +113,7 @@ Task<Status> Archiver::ArchiveSlice(ShardId shard, std::vector<ReadableView> vie
 // a slice goes on with more commits if it was sent in less time than its root will take, or was cut
 // for a far lower rate. Shards differ in how long, so that they do not all wait for roots together.
 Task<Result<RootWriter::WrittenBack>> Archiver::AddSlice(ShardUpdate& update, const ShardRoot& base,
-                                                         const std::vector<ReadableView>& views) {
+                                                         const ReadableViews& views) {
   const MonotonicTime end = Now() + kRoundTripsPerRoot * archive_.round_trip() *
                                         (kStaggers + Raw(base.shard) % kStaggers) / kStaggers;
   const std::int64_t most_bytes = options_.limits.most_slice_bytes;

@@ -41,9 +41,10 @@ class Archiver {
   void NoteHeadway();
   Task<> ArchiveShard(ShardId shard);
   Task<Status> ArchiveAhead(ShardId shard);
-  Task<Status> ArchiveSlice(ShardId shard, std::vector<ReadableView> views);
+  const ReadableViews& ViewsOfCheckpoint();
+  Task<Status> ArchiveSlice(ShardId shard, ReadableViews views);
   Task<Result<RootWriter::WrittenBack>> AddSlice(ShardUpdate& update, const ShardRoot& base,
-                                                 const std::vector<ReadableView>& views);
+                                                 const ReadableViews& views);
   Task<Status> UnlessItStalls(Task<Status> work, std::int64_t bytes) const;
   std::int64_t BytesIn(Duration time) const;
   bool FillsSets() const;
@@ -59,6 +60,7 @@ class Archiver {
   std::map<ShardId, Status> busy_;  // The shards under way, and why each last failed.
   bool writers_wait_ = false;
   Signal checkpoint_or_move_;
+  ReadableViews checkpoint_views_;  // For the busy shards to share.
 };
 
 }  // namespace upwell

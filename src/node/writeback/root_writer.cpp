@@ -55,8 +55,7 @@ RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender&
   tiers.index().open_sets().SetCapacity(kOpenSets * pack_bytes_);
 }
 
-Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views,
-                                 WriteBack write_back) {
+Task<Status> RootWriter::Advance(ShardRoot base, ReadableViews views, WriteBack write_back) {
   std::int64_t added_bytes = 0;
   const auto counted = [&](ShardUpdate& update) -> Task<Result<WrittenBack>> {
     Result<WrittenBack> written = co_await write_back(update);
@@ -86,8 +85,7 @@ Version RootWriter::SweptThrough(ShardId shard) const {
   return through >= checkpoint.last_freed ? checkpoint.version : through;
 }
 
-Task<Status> RootWriter::TryToAdvance(ShardRoot base, std::vector<ReadableView> views,
-                                      WriteBack write_back) {
+Task<Status> RootWriter::TryToAdvance(ShardRoot base, ReadableViews views, WriteBack write_back) {
   if (!pauses_[base.shard].expired())
     co_return Error(Code::kUnavailable, "the index of shard {} is being rebuilt", Raw(base.shard));
   co_await DiscardAbandoned(base.shard);

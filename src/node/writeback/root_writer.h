@@ -34,7 +34,7 @@ class RootWriter {
   // Logs a root that has `base`, what `write_back` adds, and no image that `views` cannot see. If
   // that goes past the newest checkpoint, it waits for the next. If there is no room to add,
   // it fails with kNoSpace, but still logs a root without those images.
-  Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back);
+  Task<Status> Advance(ShardRoot base, ReadableViews views, WriteBack write_back);
 
   // Logs a root that replaces what is damaged in `root` with what `mend` gives the update.
   Task<Status> Repair(ShardRoot root, Edit mend);
@@ -71,7 +71,7 @@ class RootWriter {
   };
 
   // Without `write_back`, it only sweeps.
-  Task<Status> TryToAdvance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back);
+  Task<Status> TryToAdvance(ShardRoot base, ReadableViews views, WriteBack write_back);
   Task<> DiscardAbandoned(ShardId shard);
   Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer,
                        std::vector<LostPiece> lost_bases = {});

@@ -24,9 +24,11 @@ std::optional<std::uint64_t> DigestOfDropped(const RangeSet& dropped, std::int64
 
 }  // namespace
 
-Retention::Retention(std::vector<ReadableView> views) : views_(std::move(views)) {
-  if (!std::ranges::is_sorted(views_, {}, &ReadableView::version))
-    std::ranges::stable_sort(views_, {}, &ReadableView::version);
+ReadableViews::ReadableViews(std::vector<ReadableView> views) {
+  if (!std::ranges::is_sorted(views, {}, &ReadableView::version))
+    std::ranges::stable_sort(views, {}, &ReadableView::version);
+  owner_ = std::make_shared<const std::vector<ReadableView>>(std::move(views));
+  span::operator=(*owner_);
 }
 
 bool Retention::Needs(std::span<const ImageRow> rows, std::size_t index) const {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -30,9 +31,20 @@ struct ReadableView {
   std::function<Version(const ChunkKey&)> next_to_see = {};
 };
 
+// Oldest first. Copies share them, since each shard's write-back needs one for every moment.
+class ReadableViews : public std::span<const ReadableView> {
+ public:
+  ReadableViews() = default;
+  ReadableViews(std::vector<ReadableView> views);  // NOLINT(google-explicit-constructor)
+  ReadableViews(std::initializer_list<ReadableView> views) : ReadableViews(std::vector(views)) {}
+
+ private:
+  std::shared_ptr<const std::vector<ReadableView>> owner_;
+};
+
 class Retention {
  public:
-  explicit Retention(std::vector<ReadableView> views);
+  explicit Retention(ReadableViews views) : views_(std::move(views)) {}
 
   // Whether some view needs `rows[index]`. The rows are in order, and hold all of that chunk's.
   bool Needs(std::span<const ImageRow> rows, std::size_t index) const;
@@ -44,7 +56,7 @@ class Retention {
                             Version newest) const;
 
  private:
-  std::vector<ReadableView> views_;
+  ReadableViews views_;
 };
 
 }  // namespace upwell

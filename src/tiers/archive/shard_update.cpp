@@ -18,7 +18,7 @@ constexpr std::size_t kCompactionsInFlight = 4;
 }  // namespace
 
 struct ShardUpdate::State {
-  State(ArchiveIndex& index, ShardRoot from, std::vector<ReadableView> views, std::int64_t size)
+  State(ArchiveIndex& index, ShardRoot from, ReadableViews views, std::int64_t size)
       : pages(index.pages()),
         page_rows(index.page_rows()),
         compacting(index.compacting()),
@@ -140,7 +140,7 @@ std::vector<ImageRow> ShardUpdate::State::TakeAdded() {
   return rows;
 }
 
-ShardUpdate::ShardUpdate(ArchiveIndex& index, ShardRoot base, std::vector<ReadableView> views,
+ShardUpdate::ShardUpdate(ArchiveIndex& index, ShardRoot base, ReadableViews views,
                          std::int64_t pack_bytes)
     : state_(std::make_unique<State>(index, std::move(base), std::move(views), pack_bytes)) {}
 

@@ -21,8 +21,7 @@ class PackRoom {
 // harms nothing. Holds about `pack_bytes` of blocks in memory at a time.
 class ShardUpdate {
  public:
-  ShardUpdate(ArchiveIndex& index, ShardRoot base, std::vector<ReadableView> views,
-              std::int64_t pack_bytes);
+  ShardUpdate(ArchiveIndex& index, ShardRoot base, ReadableViews views, std::int64_t pack_bytes);
   ~ShardUpdate();
 
   // One call at a time. Blocks lie in the order given, so give a tile's steps together. An empty

@@ -165,6 +165,35 @@ TEST_F(Moments, TheSubjectThatHasTheMostGivesWay) {
   EXPECT_EQ(All().front()->subject, "precious");
 }
 
+TEST_F(Moments, ALargePurgeGoesInSlicesThatLeaveNothingUnseen) {
+  std::vector<ArrayId> arrays(300);
+  for (std::size_t i = 0; i < arrays.size(); ++i)
+    arrays[i] = log_.Create(fmt::format("big/v{}", i), 200);
+  for (int step = 1; step <= 100; ++step) {
+    pb::Record record = log_.NewChange();
+    for (const ArrayId id : arrays) {
+      pb::Edit::Steps& drop = *record.mutable_change()->add_edits()->mutable_drop();
+      drop.set_array(Raw(id));
+      drop.set_stop(step);
+    }
+    log_.Accept(record);
+  }
+  const auto purge = [this](pb::HistoryEdit::Extent extent) {
+    pb::Edit edit;
+    edit.mutable_history()->set_name("big");
+    edit.mutable_history()->set_purge(true);
+    edit.mutable_history()->set_extent(extent);
+    return Edit(edit).code();
+  };
+  EXPECT_EQ(purge(pb::HistoryEdit::UNLESS_LARGE), Code::kLimitExceeded);
+  EXPECT_EQ(purge(pb::HistoryEdit::SLICE), Code::kOk);
+  EXPECT_NEAR(All().size(), 67, 2);
+  EXPECT_EQ(catalog().history().CountWithin("big"), 300 * std::ssize(All()));
+  EXPECT_EQ(purge(pb::HistoryEdit::UNLESS_LARGE), Code::kOk);
+  EXPECT_EQ(purge(pb::HistoryEdit::SLICE), Code::kNotFound);
+  EXPECT_EQ(catalog().history().CountWithin(""), 0);
+}
+
 TEST_F(Moments, EndOnlyOnceTheirTimeHasPassedByTwoClocks) {
   log_.time = 1000h;
   CreateAndDelete("a");

@@ -65,7 +65,8 @@ class Rig {
   View& present() { return views.front(); }
 
   Task<Result<std::string>> Upload(Images images) {
-    ShardUpdate update(*index, root, {views.begin(), views.end()}, pack_bytes);
+    ShardUpdate update(*index, root, std::vector<ReadableView>(views.begin(), views.end()),
+                       pack_bytes);
     update.Renew(renewed);
     for (const auto& [image, size] : images) {
       UPWELL_CO_TRY(
