@@ -144,7 +144,7 @@ class Catalog {
   // The same afterwards, for a snapshot that was added later. `before` is what the edits met.
   void PreserveSince(const Catalog& before, Version version);
   // Call once some moments up to that version have left the name out.
-  void ForgetUnseen(const std::string& name, Version through) {
+  void ForgetUnseen(const std::string& name, Version through = kLatest) {
     history_.ForgetUnseen(name, through);
   }
   // Each replaces what had that id or name. A null group or snapshot only removes it.

@@ -57,7 +57,7 @@ void PurgeAtLevel5(const MomentBook& book, const std::string& name) {
       setting.set_whole_from_us(std::max(setting.whole_from_us(), moment->moment->last_us() + 1));
       book.LeaveOut(moment, {called});
     }
-    catalog.ForgetUnseen(called, kLatest);
+    catalog.ForgetUnseen(called);
   }
 }
 

@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+import upwell
+
 
 @pytest.fixture
 def vast(store, name):
@@ -62,3 +64,12 @@ def test_any_boxes_are_undone_back_to_any_moment(store, name, seed):
     for moment, cells in reversed(held.items()):
         store.revert(name, at=moment)
         np.testing.assert_array_equal(array, cells)
+
+
+@pytest.mark.xfail(strict=True, raises=upwell.LimitExceeded, reason="regions are joined into hulls")
+def test_hundreds_of_scattered_first_writes_are_taken_away(store, name, vast):
+    with store.transaction() as commit:
+        for point in np.random.default_rng(0).integers(1, vast.shape, (1000, 4)):
+            commit.write(vast, tuple(point), 3)
+    store.revert(name, at=store.history(name)[0])
+    assert vast[0, 0, 0, 0] == 1

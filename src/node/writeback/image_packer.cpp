@@ -53,7 +53,7 @@ void ForEachNeededImage(const ChunkKey& chunk, std::span<const DirtyPiece> all,
 }  // namespace
 
 Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardId shard,
-                                                        const std::vector<ReadableView>& views,
+                                                        std::span<const ReadableView> views,
                                                         std::int64_t bytes, bool fill_set) const {
   const std::int64_t least_pack_bytes = tiers_.index().parity().least_pack_bytes;
   struct Chunks {
@@ -98,7 +98,7 @@ Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardId shard,
 }
 
 Task<Result<std::vector<ImagePacker::Job>>> ImagePacker::JobsFor(
-    ShardId shard, const std::vector<ReadableView>& views, Version after, Version through) const {
+    ShardId shard, std::span<const ReadableView> views, Version after, Version through) const {
   std::vector<Job> jobs;
   const auto add = [&](const ChunkKey& chunk, std::span<const DirtyPiece> all) {
     ForEachNeededImage(chunk, all, views, through, [&](std::span<const DirtyPiece> own) {

@@ -32,12 +32,12 @@ class ImagePacker {
     // if there is none.
     Version early_end{};
   };
-  Task<Result<Slice>> NextSlice(ShardId shard, const std::vector<ReadableView>& views,
+  Task<Result<Slice>> NextSlice(ShardId shard, std::span<const ReadableView> views,
                                 std::int64_t bytes, bool fill_set) const;
 
   // Each version of a dirty chunk after `after` and up to `through` that some view sees, with a
   // tile's steps together.
-  Task<Result<std::vector<Job>>> JobsFor(ShardId shard, const std::vector<ReadableView>& views,
+  Task<Result<std::vector<Job>>> JobsFor(ShardId shard, std::span<const ReadableView> views,
                                          Version after, Version through) const;
 
   // Sends all packs but the last, each in its turn for a slice that begins at `first`. Fails with

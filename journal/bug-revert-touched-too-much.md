@@ -1,0 +1,12 @@
+# A few cells made a revert too large
+
+**Found** by a tester, which was a model. The revert of one strided write of eight cells staged the whole array, and failed. A new series at one point had a revert refused for over 1,000,000 chunks.
+
+**Cause.** The regions of an array forgot strides, and a first write was noted as whole steps, so that the other ranks' writes need no note.
+
+**Fix.** From level 6 on, regions keep their strides. Steps are noted box by box until a 64th of their cells is written. An array has up to 256 changed and 128 added regions, and the oldest joins its nearest.
+Nodes cut strided boxes for the client, since one of 0.5.0 would cut them out of step.
+
+**Tests.** `tests/python/test_history_regions.py`.
+
+**Left.** Past those numbers, scattered writes are still joined into hulls. Exact lists would have no bound in the log's state, and comparing cells would read the whole hull.
