@@ -9,7 +9,8 @@ beside machine 2 and without machine 3. They served the old cells, and `status` 
 The rule for acknowledging was too weak.
 
 **Fix.** A commit waits for one more machine's bookmark. If no further machine is up, or its bookmark is late, it waits for a pulse at or after its version instead. A start that leaves
-a machine out must hear the archive. etcd's members already did so, and now the nodes do too, which covers a member that stands in, and a site's own etcd.
+a machine out must hear the archive. etcd's members already did so, and now the nodes do too, which covers a site's own etcd.
+That alone kept a stand-in's old disk from giving old cells, but left etcd on the old log until an operator came. So a member that would make up a majority first asks its successor for the usual proof.
 
 - A cluster on two machines would always wait for pulses. It notes each commit on both instead, and needs both to start.
 - A node that is new or was long gone may be missing from an old disk's list of witnesses. Its bookmark counts as the spare one only once a pulse, or a bookmark on every machine, has followed its registration.
@@ -18,7 +19,7 @@ a machine out must hear the archive. etcd's members already did so, and now the 
 **Cost.** With three machines up, one more sync runs beside the other two. With two of three up, each commit waits for a pulse, and those come 50 ms apart in a directory and 500 ms in S3.
 If the archive is away as well, commits fail with `OutcomeUnknown`, and nodes do not start after a power cut. 0.5.0 went on through those two faults. That cannot be kept: an old disk would then leave no trace.
 
-**Tests.** `OneOldDisk.*` and `SpareBookmark.*`, which fail with the planted bug `no-spare-bookmark`. Four stories of `OldLog` wrote or started with one of three machines and the archive away.
+**Tests.** `OneOldDisk.*` and `SpareBookmark.*`, which fail with the planted bug `no-spare-bookmark`, and `test_a_former_member_makes_up_a_majority_*`. Four stories of `OldLog` wrote or started with one of three machines and the archive away.
 Two now have four machines, one sets `trust_log_through`, and one asserts the wait. The testers' scripts repeat their write until no pulse follows it, which no longer happens, so copies of them cut the power at once.
 
 `BulkLoad.SlowsWithoutFailingForAnArchiveTwoSecondsAway` failed with 571 s against 533. Over 24 seeds it took 402 to 571 s with the fix, 455 on average, and 402 to 507 s without, 442 on average.
@@ -27,5 +28,5 @@ A delay of 1 us in the wait made it pass. For large writes it now holds the same
 **Not built.** We meant to have a node that finds the log gone back stop the others. But one old disk may rightly lose a batch that was never acknowledged, and that only the absent node had read.
 That node would then stop a sound cluster at each of its starts. A bookmark does not say whether its batch was acknowledged.
 
-**Left.** The list of witnesses is saved up to 100 ms after a registration, so a snapshot in that moment, with two more machines absent and a third down, is not covered. Nor is a node that was paused and wakes
-beside a stand-in's old disk, if a third machine had the spare bookmark and no pulse followed.
+**Left.** The list of witnesses is saved up to 100 ms after a registration, so a snapshot in that moment, with two more machines absent and a third down, is not covered. A site's own etcd starts with no proof,
+so there a node that was paused may still wake on an old log, if a third machine had the spare bookmark and no pulse followed.

@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kData = "member";  // etcd's own name for it.
 constexpr std::string_view kReplacingMark = "being-replaced";
+constexpr std::string_view kTrustedMark = "trusted";
 constexpr std::string_view kMayVoteMark = "member/may-vote";
 constexpr std::string_view kAheadMark = "member/ahead";  // So it goes wherever the log goes.
 constexpr std::string_view kOriginalMark = "original";   // It holds its own stamp.
@@ -89,6 +90,14 @@ bool IsOriginal(const fs::path& data_dir) {
   const Result<std::string> text = ReadWholeFile(data_dir / kData / kOriginalMark);
   return text.ok() && *text == StampOfMark(data_dir);
 }
+
+Status MarkTrusted(const fs::path& data_dir) { return ReplaceFile(data_dir / kTrustedMark, ""); }
+
+Status ForgetTrusted(const fs::path& data_dir) {
+  return fs::remove(data_dir / kTrustedMark) ? SyncDirectory(data_dir) : Status();
+}
+
+bool IsTrusted(const fs::path& data_dir) { return fs::exists(data_dir / kTrustedMark); }
 
 Status MarkAhead(const fs::path& data_dir) { return ReplaceFile(data_dir / kAheadMark, ""); }
 

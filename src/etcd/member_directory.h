@@ -26,6 +26,11 @@ bool MayVote(const std::filesystem::path& data_dir);
 Status MarkOriginal(const std::filesystem::path& data_dir);
 bool IsOriginal(const std::filesystem::path& data_dir);
 
+// The operator's word that the disk is not old. It holds for one start.
+Status MarkTrusted(const std::filesystem::path& data_dir);
+Status ForgetTrusted(const std::filesystem::path& data_dir);
+bool IsTrusted(const std::filesystem::path& data_dir);
+
 // Marks a member that has committed writes which the running ones lack. They would overwrite its
 // log, so it must not start until they have all stopped.
 Status MarkAhead(const std::filesystem::path& data_dir);

@@ -22,9 +22,8 @@ namespace {
 namespace fs = std::filesystem;
 using State = MemberStatus::State;
 
-// Files in a member's directory, until its next start.
+// A file in a member's directory, until its next start.
 constexpr std::string_view kFounding = "founding";
-constexpr std::string_view kTrusted = "trusted";
 
 constexpr const char* kTrial = "trial";  // Names a `Daemon`.
 
@@ -32,8 +31,8 @@ constexpr const char* kTrial = "trial";  // Names a `Daemon`.
 constexpr Duration kTimeForLatecomers = 5s;
 
 // For good, since a power cut must not bring it back.
-Status RemoveMark(const fs::path& dir, std::string_view mark) {
-  return fs::remove(dir / mark) ? SyncDirectory(dir) : Status();
+Status ForgetFounding(const fs::path& dir) {
+  return fs::remove(dir / kFounding) ? SyncDirectory(dir) : Status();
 }
 
 // A member under one roster. Its calls fail with kOutdated once that has changed.
@@ -73,10 +72,10 @@ class OwnMember {
 Result<std::vector<std::string>> OwnMember::AwaitCommand() {
   if (fs::exists(dir_ / kFounding) && roster_.generation == 0) {
     UPWELL_LET(token, AgreeOnToken());
-    UPWELL_TRY(RemoveMark(dir_, kFounding));
+    UPWELL_TRY(ForgetFounding(dir_));
     return ensemble_.Command(index_, dir_, /*founding=*/true, token);
   }
-  UPWELL_TRY(RemoveMark(dir_, kFounding));
+  UPWELL_TRY(ForgetFounding(dir_));
   Status sound;
   for (;;) {
     if (IsAhead(dir_)) AwaitStopOfOthers();
@@ -108,7 +107,7 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
     if (joined.code() != Code::kOutdated && !IsAhead(dir_) && place_.roster() == roster_)
       return joined;
   }
-  UPWELL_TRY(RemoveMark(dir_, kTrusted));
+  UPWELL_TRY(ForgetTrusted(dir_));
   return ensemble_.Command(index_, dir_, /*founding=*/false);
 }
 
@@ -155,8 +154,7 @@ Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
         running.size() < MajorityOf(roll.size()))
       return NextStep::kWait;
     const Status proof = CheckAbsentAreNotNeeded(roll, hearing.testimonies);
-    const bool trusted =
-        fs::exists(dir_ / kTrusted) || (proof.ok() && (is_due || !running.empty()));
+    const bool trusted = IsTrusted(dir_) || (proof.ok() && (is_due || !running.empty()));
     const NextStep step = DecideStart(roll, index_, trusted);
     std::vector<std::string> absent;
     for (const int member : MembersIn(roll, State::kAbsent))
@@ -257,7 +255,7 @@ Status TrustDisk(const fs::path& data_dir) {
   if (end == RaftPosition()) {
     return Error(Code::kDataLoss, "{} holds no whole member; start another one", data_dir.string());
   }
-  return ReplaceFile(data_dir / kTrusted, "");
+  return MarkTrusted(data_dir);
 }
 
 Result<std::vector<std::string>> AwaitMemberCommand(const MemberOptions& options) {

@@ -102,6 +102,18 @@ Task<> TellReach(const OwnPlace& place, int own, const std::vector<MemberStatus>
     co_await TellMember(place.runtime(), *place.tls(), PeerAddressOf(roster.members[member]), word);
 }
 
+Task<bool> OfferToStandIn(const OwnPlace& place, int lost) {
+  const Result<MemberLog> log = ReadEtcdLog(place.dir());
+  if (!log.ok()) co_return false;
+  pb::MemberWord word;
+  word.set_roster(FormatRoster(place.roster()));
+  word.set_offers(true);
+  SetReach(word, log->reach, log->pulses);
+  const auto answer = co_await TellMember(place.runtime(), *place.tls(),
+                                          PeerAddressOf(place.roster().members[lost]), word);
+  co_return answer && answer->accepts();
+}
+
 Task<bool> Listens(HostRuntime& runtime, std::string address) {
   const auto stream =
       co_await Within(Now() + kListenTimeout, ConnectTcp(runtime, runtime.poller(), address));
@@ -183,6 +195,7 @@ Task<Result<NextStep>> AwaitTurn(OwnPlace& place, int own, MemberStatus status,
   std::map<std::string, pb::MemberWord> reaches;       // Of members that run, by address.
   std::optional<StandIn> stand_in;
   MonotonicTime stand_in_until;
+  Hearing hearing;
   Scope tasks;
   tasks.Spawn(SearchForRoster(place));
   tasks.Spawn(ServeHttp(*listener, [&](HttpRequest request) -> Task<HttpResponse> {
@@ -207,11 +220,16 @@ Task<Result<NextStep>> AwaitTurn(OwnPlace& place, int own, MemberStatus status,
         reaches[*from] = *word;
       }
     }
-    co_return HttpResponse{200, FormatWord(own_word)};
+    pb::MemberWord answer = own_word;
+    if (word->offers() && word->roster() == own_word.roster() && !hearing.roll.empty()) {
+      const auto roll = WithStandIn(hearing.roll, {own, word->reach(), PulsesIn(*word)});
+      answer.set_accepts(CheckAbsentAreNotNeeded(roll, hearing.testimonies).ok());
+    }
+    co_return HttpResponse{200, FormatWord(answer)};
   }));
   std::vector<int> absent;
   for (MonotonicTime since = Now();; co_await Sleep(kCallInterval)) {
-    Hearing hearing{co_await CallRoll(place, status)};
+    hearing = Hearing{co_await CallRoll(place, status)};
     if (place.roster() != roster) co_return NextStep::kNewRoster;
     if (const auto now = MembersIn(hearing.roll, State::kAbsent);
         std::exchange(absent, now) != now) {

@@ -35,6 +35,10 @@ Task<std::vector<std::string>> CallBack(OwnPlace& place, std::vector<std::string
 // log goes, if they need to know.
 Task<> TellReach(const OwnPlace& place, int own, const std::vector<MemberStatus>& roll);
 
+// For a stopped member that has lost the place `lost`. Asks its successor, which hears the nodes,
+// whether `CheckAbsentAreNotNeeded` would pass with it.
+Task<bool> OfferToStandIn(const OwnPlace& place, int lost);
+
 struct Hearing {
   std::vector<MemberStatus> roll;
   // How long just those members have been absent, and what the nodes have said in that time.

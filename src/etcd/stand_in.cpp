@@ -43,7 +43,20 @@ Task<Status> FormerMember::Tend() {
   vacant_since_ = is_vacant ? std::min(vacant_since_, Now()) : kNever;
   if (!index || IsStandInInTheWay(roll, *index)) co_return Runs() ? Kill({process_}) : Status();
   const bool is_needed = CountsOnStandIn(roll, *index) || vacant_since_ < Now() - kTimeToElect;
-  if (is_needed && !Runs()) UPWELL_CO_TRY(Start(*index));
+  if (is_needed && !Runs()) {
+    // On an old disk, it could make a majority with a member that lags.
+    const bool needs_proof =
+        !is_vacant && !MembersIn(roll, kAbsent).empty() && !IsTrusted(place_.dir());
+    if (needs_proof && !co_await OfferToStandIn(place_, *index)) {
+      co_return Error(Code::kUnavailable,
+                      "this former member is needed, but waits for the absent ones, or until the "
+                      "nodes and the archive show that its disk is not old. If it is surely not, "
+                      "and they cannot be started, stop this and run it once with --trust-disk");
+    }
+    if (Index() != index) co_return Status();
+    UPWELL_CO_TRY(ForgetTrusted(place_.dir()));
+    UPWELL_CO_TRY(Start(*index));
+  }
   if (Runs()) co_await TellReach(place_, *index, roll);
   co_return Status();
 }

@@ -186,6 +186,23 @@ def test_one_machine_stays_away_after_a_power_cut_amid_a_replacement(
     count_on(bereft, 1)
 
 
+def test_a_former_member_makes_up_a_majority_only_with_proof_that_its_disk_is_not_old(
+    bereft, monkeypatch
+):
+    site = bereft
+    replace_until(site, monkeypatch, "add")
+    for machine in (4, 1):
+        site.stop("etcd", machine)
+    (site.root / "archive/cluster").rename(site.root / "away")
+    for machine in (4, 3):
+        site.start("etcd", machine)
+    log = site.root / "etcd-3.log"
+    wait_until(lambda: any(text in log.read_text() for text in ("is needed", "runs until")), 120)
+    assert "runs until its successor votes" not in log.read_text()
+    (site.root / "away").rename(site.root / "archive/cluster")
+    count_on(site, 1)
+
+
 @pytest.mark.xfail(strict=True, raises=upwell.Unavailable, reason="etcd then has four voters")
 def test_etcd_goes_on_if_a_successor_dies_before_it_has_removed_the_dead_member(
     bereft, monkeypatch

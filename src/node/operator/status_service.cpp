@@ -81,16 +81,25 @@ Task<> StatusService::ProbeLogMembers(pb::StatusResponse& status) const {
   for (const LogMember& member : log_members_)
     probes.push_back(Within(deadline, member.store->Barrier()));
   const auto answers = co_await WhenAll(std::move(probes));
+  std::set<std::string> damaged;
   for (std::size_t i = 0; i < answers.size(); ++i) {
     if (const auto& answer = answers[i]; answer && answer->ok()) {
-      status.mutable_etcd()->add_addresses(log_members_[i].name);
+      const LogMember& member = log_members_[i];
+      status.mutable_etcd()->add_addresses(member.name);
+      (*status.mutable_etcd()->mutable_machines())[member.name] = member.machine;
+      (*status.mutable_etcd()->mutable_boot_ids())[member.name] = member.boot_id;
+      continue;
+    }
+    if (const auto& answer = answers[i]; answer && answer->code() == Code::kDataLoss) {
+      damaged.insert(log_members_[i].name);
       continue;
     }
     status.add_problems(fmt::format("the etcd member at {} does not answer", log_members_[i].name));
   }
   if (!answers.empty()) status.mutable_etcd()->set_needed(answers.size() / 2 + 1);
-  const auto damaged = co_await Within(deadline, log_store_.FindDamagedMembers());
-  for (const std::string& name : damaged.value_or(std::vector<std::string>())) {
+  if (const auto found = co_await Within(deadline, log_store_.FindDamagedMembers()))
+    damaged.insert(found->begin(), found->end());
+  for (const std::string& name : damaged) {
     auto& sound = *status.mutable_etcd()->mutable_addresses();
     sound.erase(std::remove(sound.begin(), sound.end(), name), sound.end());
     status.add_problems(
