@@ -13,7 +13,8 @@
 | The collector keeps only what the stored points and the newest root need, instead of all that came since the point. | `Collector`, `StoredPoints` | History, and whatever was uploaded and deleted since the point. |
 
 The collector reads the points from the archive, not from the log, since `recover` takes the newest that it finds. A deposed committer's point may land at any time, so it also keeps the roots of
-each position at which all shards had reached a checkpoint. The new pages are uploaded for the revision after their root's, which no other update has, so the collector can spare them before their point exists.
+each position at which all shards had reached a checkpoint, until a point with a later name is there. At first it kept those until the next logged point. A random test then jammed in a quarter of its seeds,
+since a point that had failed for lack of room held all the history. The new pages are uploaded for the revision after their root's, which no other update has, so the collector can spare them before their point exists.
 None of this changes a record or a format. An owner on 0.5.0 collects by the logged point, and so deletes less.
 
 **The ballast.** Each step must first store something. A reserve that is only left free does not help under a quota, or when another program fills the file system. So a directory that holds eight times as much also holds
@@ -27,4 +28,4 @@ that room as objects in `ballast/`: 4 MiB or so with 64 shards, plus one pack. T
 
 **Still open.** [The point and the writes that wait must fit side by side.](bug-full-archive-behind-a-backlog.md)
 
-**Tests.** `Room.*`. `TheRecoveryPointStaysWholeAndKeepsWhatWasReplacedSince` checks every block of the point each second, with the committer killed midway.
+**Tests.** `Room.*` and `TightArchive.*`. `TheRecoveryPointStaysWholeAndKeepsWhatWasReplacedSince` checks every block of the point each second, with the committer killed midway.

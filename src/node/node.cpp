@@ -102,8 +102,7 @@ class Node {
     tasks_.Spawn(admin_.Run());
     tasks_.Spawn(pulse_.Run());
     tasks_.Spawn(reach_.Run());
-    tasks_.Spawn(checkpointer_.Run(std::bind_front(LightenRecoveryPoint, std::ref(archive_),
-                                                   std::ref(pulse_), std::ref(tiers_.index()))));
+    tasks_.Spawn(checkpointer_.Run(std::bind_front(&PointLightener::Lighten, &lightener_)));
     tasks_.Spawn(snapshot_expiry_.Run());
     tasks_.Spawn(pieces_.Run());
     tasks_.Spawn(prefetcher_.Run());
@@ -439,6 +438,7 @@ class Node {
   Collector collector_{log_, options_, tiers_.index(), roots_};
   HistoryRoom history_room_{log_,           options_, world_.runtime, appender_,
                             tiers_.index(), dirty_,   roots_,         collector_};
+  PointLightener lightener_{archive_, pulse_, tiers_.index(), collector_.points()};
   Ballast ballast_{log_, options_, roots_, collector_};
   BackupService backups_{archive_, collector_};
   StoredSizes sizes_{log_, tiers_.index(), dirty_};

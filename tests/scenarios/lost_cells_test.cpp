@@ -23,7 +23,8 @@ using testing::Not;
 const Box kTopRow{{0, 1}, {0, 1}, {0, 2}};
 const Box kBottomRow{{0, 1}, {1, 2}, {0, 2}};
 
-class LostCells : public testing::Test {
+// With history or without.
+class LostCells : public testing::TestWithParam<bool> {
  protected:
   static NodeOptions Options() {
     NodeOptions options = Scenario::Nodes(2);
@@ -35,7 +36,7 @@ class LostCells : public testing::Test {
   LostCells() {
     scenario_.cluster.archive.spoils_parity = true;
     testbed_.witness.data_may_seem_lost = true;
-    scenario_.KeepNoHistory();
+    if (!GetParam()) scenario_.KeepNoHistory();
     Flush();
   }
 
@@ -131,6 +132,14 @@ class LostCells : public testing::Test {
     return *world_.Run(FindLosses(testbed_.client, action));
   }
 
+  // For lost cells that have been written again. A moment still lacks them, until it ends.
+  void EndLossInHistory() {
+    if (!GetParam()) return;
+    EXPECT_EQ(scenario_.Await(scenario_.Read(user_, kTopRow)).message(), "");
+    EXPECT_THAT(Losses(), Not(IsEmpty()));
+    scenario_.EndHistory();
+  }
+
   // Many times what the journals hold.
   void WriteMuch() {
     for (int i = 0; i < 400; ++i) ASSERT_EQ(Write({{1, 2}, {0, 10}, {0, 16}}).message(), "");
@@ -165,7 +174,9 @@ class LostCells : public testing::Test {
   const std::string named_ = ToString(scenario_.one_chunk) + " of array 'ocean'";
 };
 
-TEST_F(LostCells, WriteBackPassesALostBaseAndRestoringItLaterMendsTheChunk) {
+INSTANTIATE_TEST_SUITE_P(History, LostCells, testing::Bool());
+
+TEST_P(LostCells, WriteBackPassesALostBaseAndRestoringItLaterMendsTheChunk) {
   const auto [name, bytes] = LoseBase();
   for (const Box& box : {kTopRow, Box{{0, 1}, {1, 2}, {0, 1}}, other_chunk_}) {
     ASSERT_TRUE(Write(box).ok());
@@ -188,7 +199,7 @@ TEST_F(LostCells, WriteBackPassesALostBaseAndRestoringItLaterMendsTheChunk) {
   EXPECT_FALSE(testbed_.witness.Verdict().has_value());
 }
 
-TEST_F(LostCells, ALostBaseIsListedThoughAllNodesCrashAsItsRemnantIsArchived) {
+TEST_P(LostCells, ALostBaseIsListedThoughAllNodesCrashAsItsRemnantIsArchived) {
   const std::string name = LoseBase().first;
   ASSERT_TRUE(Write(kTopRow).ok());
   scenario_.AwaitRecord([](const pb::Record& record) { return record.has_archived(); });
@@ -201,7 +212,7 @@ TEST_F(LostCells, ALostBaseIsListedThoughAllNodesCrashAsItsRemnantIsArchived) {
 }
 
 // The object is there, so only a read or the scrub can tell.
-TEST_F(LostCells, EveryDamagedBlockThatAReadHasMetIsListed) {
+TEST_P(LostCells, EveryDamagedBlockThatAReadHasMetIsListed) {
   auto& objects = scenario_.cluster.archive.objects;
   const auto sound = objects;
   SpoilBlocks(/*spared=*/{});
@@ -214,7 +225,7 @@ TEST_F(LostCells, EveryDamagedBlockThatAReadHasMetIsListed) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, DamageThatAReadHasMetIsStillKnownAfterEveryNodeRestarts) {
+TEST_P(LostCells, DamageThatAReadHasMetIsStillKnownAfterEveryNodeRestarts) {
   auto& objects = scenario_.cluster.archive.objects;
   const auto sound = objects;
   SpoilBlocks(/*spared=*/{});
@@ -234,7 +245,7 @@ TEST_F(LostCells, DamageThatAReadHasMetIsStillKnownAfterEveryNodeRestarts) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, ADamagedBlockThatOnlyASnapshotNeedsIsListedUntilItIsRestored) {
+TEST_P(LostCells, ADamagedBlockThatOnlyASnapshotNeedsIsListedUntilItIsRestored) {
   world_.RunFor(1min);  // The scrub has then made its pass.
   auto& objects = scenario_.cluster.archive.objects;
   const Handle snapshot = Snapshot();
@@ -253,7 +264,7 @@ TEST_F(LostCells, ADamagedBlockThatOnlyASnapshotNeedsIsListedUntilItIsRestored) 
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, ALayoutThatTheScrubFindsDamagedIsBuiltAgain) {
+TEST_P(LostCells, ALayoutThatTheScrubFindsDamagedIsBuiltAgain) {
   const auto of_the_array = scenario_.cluster.archive.objects;
   const ArrayId array{scenario_.array.id};
   ASSERT_TRUE(world_.Run(AddLayout(testbed_.client, array, {2, 2, 16})).ok());
@@ -272,7 +283,7 @@ TEST_F(LostCells, ALayoutThatTheScrubFindsDamagedIsBuiltAgain) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, ALayoutThatAReadFindsDamagedIsBuiltAgain) {
+TEST_P(LostCells, ALayoutThatAReadFindsDamagedIsBuiltAgain) {
   const auto of_the_array = scenario_.cluster.archive.objects;
   const ArrayId array{scenario_.array.id};
   ASSERT_TRUE(world_.Run(AddLayout(testbed_.client, array, {2, 10, 16})).ok());
@@ -291,7 +302,7 @@ TEST_F(LostCells, ALayoutThatAReadFindsDamagedIsBuiltAgain) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, WritesThatCoverALostBaseBetweenThemMendTheChunk) {
+TEST_P(LostCells, WritesThatCoverALostBaseBetweenThemMendTheChunk) {
   LoseBase();
   ASSERT_TRUE(Write(kTopRow).ok());
   Flush();
@@ -302,18 +313,19 @@ TEST_F(LostCells, WritesThatCoverALostBaseBetweenThemMendTheChunk) {
   EXPECT_FALSE(testbed_.witness.Verdict().has_value());
 }
 
-TEST_F(LostCells, ALostPieceIsWaitedForWhileWritersHaveRoom) {
+TEST_P(LostCells, ALostPieceIsWaitedForWhileWritersHaveRoom) {
   LosePiece(kTopRow);
   EXPECT_FALSE(FlushesWithin(700s));
   EXPECT_THAT(Problems(), Contains(AllOf(HasSubstr("all copies"), HasSubstr(named_))));
   ASSERT_TRUE(Write(kTopRow).ok());
+  EndLossInHistory();
   Flush();
   EXPECT_TRUE(ReadCold(scenario_.one_chunk).ok());
   EXPECT_FALSE(testbed_.witness.Verdict().has_value());
 }
 
 // Each is the first part of its own id, in one commit.
-TEST_F(LostCells, PreparedPartsOfOneChunkAreLostAndMendedEachOnItsOwn) {
+TEST_P(LostCells, PreparedPartsOfOneChunkAreLostAndMendedEachOnItsOwn) {
   scenario_.cluster.archive.read_only = true;
   const std::vector<Target> parts{{&scenario_.array, kTopRow},
                                   {&scenario_.array, {{0, 1}, {0, 2}, {0, 1}}}};
@@ -329,7 +341,7 @@ TEST_F(LostCells, PreparedPartsOfOneChunkAreLostAndMendedEachOnItsOwn) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, ALostPieceStopsNoWriterAndItsDiskMendsItMuchLater) {
+TEST_P(LostCells, ALostPieceStopsNoWriterAndItsDiskMendsItMuchLater) {
   LosePiece(kTopRow);
   WriteMuch();
   ASSERT_TRUE(Write(kBottomRow).ok());
@@ -348,7 +360,7 @@ TEST_F(LostCells, ALostPieceStopsNoWriterAndItsDiskMendsItMuchLater) {
 }
 
 // A write-back that failed has left the whole image in the owner's disk cache.
-TEST_F(LostCells, AnImageInTheDiskCacheDoesNotPassForAMendedArchive) {
+TEST_P(LostCells, AnImageInTheDiskCacheDoesNotPassForAMendedArchive) {
   LosePiece(kTopRow, /*after=*/1min);
   world_.RunFor(2min);
   scenario_.cluster.archive.read_only = true;
@@ -359,7 +371,7 @@ TEST_F(LostCells, AnImageInTheDiskCacheDoesNotPassForAMendedArchive) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, AnOlderPieceThatReturnsNeverFillsTheHoleOfANewerOne) {
+TEST_P(LostCells, AnOlderPieceThatReturnsNeverFillsTheHoleOfANewerOne) {
   LosePiece(scenario_.one_chunk);
   const SimDisk::Contents with_older = old_disks_.front();
   world_.RunFor(1min);
@@ -371,7 +383,7 @@ TEST_F(LostCells, AnOlderPieceThatReturnsNeverFillsTheHoleOfANewerOne) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, AcceptingALossLetsAFlushEndAndTheCellsStayLostUntilTheyAreWritten) {
+TEST_P(LostCells, AcceptingALossLetsAFlushEndAndTheCellsStayLostUntilTheyAreWritten) {
   LosePiece(kTopRow);
   EXPECT_FALSE(FlushesWithin(30s));
   const std::vector<Loss> losses = Losses(LossAction::kAccept);
@@ -383,12 +395,13 @@ TEST_F(LostCells, AcceptingALossLetsAFlushEndAndTheCellsStayLostUntilTheyAreWrit
   EXPECT_THAT(Problems(), Contains("not safe"));
   EXPECT_EQ(ReadCold(scenario_.one_chunk).code(), Code::kDataLoss);
   ASSERT_TRUE(Write(kTopRow).ok());
+  EndLossInHistory();
   Flush();
   EXPECT_THAT(Losses(), IsEmpty());
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, APieceThatBothDisksGarbleForAWhileIsKept) {
+TEST_P(LostCells, APieceThatBothDisksGarbleForAWhileIsKept) {
   scenario_.cluster.archive.read_only = true;
   ASSERT_TRUE(Write(kTopRow).ok());
   world_.RunFor(1s);
@@ -411,7 +424,7 @@ TEST_F(LostCells, APieceThatBothDisksGarbleForAWhileIsKept) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, ALossIsListedAndAcceptedWhileTheArchiveIsAway) {
+TEST_P(LostCells, ALossIsListedAndAcceptedWhileTheArchiveIsAway) {
   LosePiece(kTopRow);
   scenario_.cluster.archive.conditions.away = true;
   std::set<Loss::Cause> causes;
@@ -419,7 +432,7 @@ TEST_F(LostCells, ALossIsListedAndAcceptedWhileTheArchiveIsAway) {
   EXPECT_THAT(causes, ElementsAre(Loss::Cause::kGivenUp, Loss::Cause::kUnchecked));
 }
 
-TEST_F(LostCells, ALostPieceDoesNotPinTheLog) {
+TEST_P(LostCells, ALostPieceDoesNotPinTheLog) {
   LosePiece(kTopRow);
   const std::uint64_t batch = scenario_.cluster.log.last_batch();
   ASSERT_TRUE(Write(other_chunk_).ok());
@@ -429,7 +442,7 @@ TEST_F(LostCells, ALostPieceDoesNotPinTheLog) {
   EXPECT_GT(world_.Run(scenario_.cluster.log.ReadSnapshot())->last_batch, batch);
 }
 
-TEST_F(LostCells, ARepairRebuildsALostIndexWhole) {
+TEST_P(LostCells, ARepairRebuildsALostIndexWhole) {
   LoseIndex(/*packs_too=*/false);
   EXPECT_THAT(Problems(), Contains("not safe"));
   EXPECT_EQ(Losses().at(0).cause, Loss::Cause::kIndex);
@@ -437,13 +450,13 @@ TEST_F(LostCells, ARepairRebuildsALostIndexWhole) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, WriteBackPassesALostIndexAndRestoringTheObjectsLaterMendsIt) {
+TEST_P(LostCells, WriteBackPassesALostIndexAndRestoringTheObjectsLaterMendsIt) {
   const auto lost = LoseIndex(/*packs_too=*/true);
   ASSERT_TRUE(Write(kTopRow).ok());
   WriteMuch();
   Flush();
   EXPECT_EQ(ReadCold(scenario_.one_chunk).code(), Code::kDataLoss);
-  EXPECT_EQ(Losses().size(), 40U);
+  EXPECT_EQ(Losses().size(), GetParam() ? 80U : 40U);
   EXPECT_THAT(Problems(), Contains("not safe"));
   scenario_.cluster.archive.objects.insert(lost.begin(), lost.end());
   world_.RunFor(20s);
@@ -451,7 +464,7 @@ TEST_F(LostCells, WriteBackPassesALostIndexAndRestoringTheObjectsLaterMendsIt) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, ARepairDoesWithoutAnOverwriteThatWasDroppedAfterASnapshot) {
+TEST_P(LostCells, ARepairDoesWithoutAnOverwriteThatWasDroppedAfterASnapshot) {
   const Handle snapshot = Snapshot();
   ASSERT_TRUE(Write(scenario_.array.Slab(0, 2)).ok());
   Flush();
@@ -462,7 +475,7 @@ TEST_F(LostCells, ARepairDoesWithoutAnOverwriteThatWasDroppedAfterASnapshot) {
   EXPECT_EQ(ReadCold(snapshot).message(), "");
 }
 
-TEST_F(LostCells, ASnapshotsImageReturnsLongAfterARepairThatCouldProveOnlyTheNewest) {
+TEST_P(LostCells, ASnapshotsImageReturnsLongAfterARepairThatCouldProveOnlyTheNewest) {
   auto& objects = scenario_.cluster.archive.objects;
   const Handle snapshot = Snapshot();
   const auto before = objects;
@@ -485,7 +498,7 @@ TEST_F(LostCells, ASnapshotsImageReturnsLongAfterARepairThatCouldProveOnlyTheNew
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, ASecondLossOfPagesGivesUpNothingOfTheFirst) {
+TEST_P(LostCells, ASecondLossOfPagesGivesUpNothingOfTheFirst) {
   auto lost = LoseIndex(/*packs_too=*/true);
   ASSERT_TRUE(Write(kTopRow).ok());
   Flush();
@@ -499,7 +512,7 @@ TEST_F(LostCells, ASecondLossOfPagesGivesUpNothingOfTheFirst) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, ARepairDoesNotTakeARemnantForTheImageThatMendedIt) {
+TEST_P(LostCells, ARepairDoesNotTakeARemnantForTheImageThatMendedIt) {
   auto& objects = scenario_.cluster.archive.objects;
   LosePiece(kTopRow);
   world_.RunFor(1min);
@@ -517,7 +530,7 @@ TEST_F(LostCells, ARepairDoesNotTakeARemnantForTheImageThatMendedIt) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, ARemnantThatComesBackUnmendedIsNotFilledFromAnOlderWrite) {
+TEST_P(LostCells, ARemnantThatComesBackUnmendedIsNotFilledFromAnOlderWrite) {
   auto& objects = scenario_.cluster.archive.objects;
   LosePiece(scenario_.one_chunk);
   world_.RunFor(1min);
@@ -535,10 +548,11 @@ TEST_F(LostCells, ARemnantThatComesBackUnmendedIsNotFilledFromAnOlderWrite) {
   EXPECT_EQ(ReadCold(kTopRow).code(), Code::kDataLoss);  // Its only image was in the lost pack.
   EXPECT_EQ(Losses().size(), 1U);
   ASSERT_TRUE(Write(kTopRow).ok());
+  EndLossInHistory();
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, ARebuildThatWasAbandonedDoesNotKeepGarbageForEver) {
+TEST_P(LostCells, ARebuildThatWasAbandonedDoesNotKeepGarbageForEver) {
   auto& objects = scenario_.cluster.archive.objects;
   world_.RunFor(5s);
   const RecoveryPoints points = *world_.Run(RecoveryPoints::List(scenario_.cluster.archive));
@@ -551,7 +565,7 @@ TEST_F(LostCells, ARebuildThatWasAbandonedDoesNotKeepGarbageForEver) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, APieceIsStillAwaitedWhileItsRemnantIsInDoubt) {
+TEST_P(LostCells, APieceIsStillAwaitedWhileItsRemnantIsInDoubt) {
   LosePiece(kTopRow);
   world_.RunFor(1min);
   const auto lost = LoseIndex(/*packs_too=*/true);
@@ -564,7 +578,7 @@ TEST_F(LostCells, APieceIsStillAwaitedWhileItsRemnantIsInDoubt) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, ARepairStoresALostPackAgainFromTheDiskCache) {
+TEST_P(LostCells, ARepairStoresALostPackAgainFromTheDiskCache) {
   world_.RunFor(5s);
   std::erase_if(scenario_.cluster.archive.objects,
                 [](const auto& object) { return object.first.starts_with("shards/"); });
@@ -572,12 +586,13 @@ TEST_F(LostCells, ARepairStoresALostPackAgainFromTheDiskCache) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(LostCells, WritingEverythingAgainEndsTheLossOfAnIndex) {
+TEST_P(LostCells, WritingEverythingAgainEndsTheLossOfAnIndex) {
   LoseIndex(/*packs_too=*/true);
   ASSERT_TRUE(Write(kTopRow).ok());
   Flush();
   world_.RunFor(5s);
   ASSERT_TRUE(Write(scenario_.array.Slab(0, 2)).ok());
+  EndLossInHistory();
   Flush();
   EXPECT_THAT(Losses(), IsEmpty());
   EXPECT_EQ(scenario_.Finish(), "");

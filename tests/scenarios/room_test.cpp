@@ -33,7 +33,9 @@ class SizedArchive : public testing::Test {
     return options;
   }
 
-  SizedArchive() { scenario_.cluster.on_durable = {}; }
+  explicit SizedArchive(std::uint64_t seed = 1) : scenario_(Options(), seed) {
+    scenario_.cluster.on_durable = {};
+  }
 
   void Change(const Transaction& change) {
     ASSERT_EQ(world_.Run(Commit(client_, change)).status().message(), "");
@@ -108,7 +110,7 @@ class SizedArchive : public testing::Test {
     EXPECT_EQ(world_.Run(count_bare()), 0U);
   }
 
-  Scenario scenario_{Options()};
+  Scenario scenario_;
   World& world_ = scenario_.world;
   Client& client_ = scenario_.testbed.client;
   SimArchive& archive_ = scenario_.cluster.archive;
@@ -238,6 +240,49 @@ TEST_P(Room, OfABareMountPointCostsNoHistory) {
   archive_.stand_in.reset();
   world_.RunFor(20s);
   EXPECT_TRUE(UndoesAll("a") && Holds("a", Steps(4), 'a'));
+}
+
+class TightArchive : public SizedArchive, public testing::WithParamInterface<int> {
+ protected:
+  TightArchive() : SizedArchive(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, TightArchive, testing::Values(3, 26));
+
+// It has room for two versions of all arrays, but not for their history.
+TEST_P(TightArchive, NeverJamsAndAlwaysHasAWholeRecoveryPoint) {
+  constexpr std::int64_t kCapacity = 30 * kMiB;
+  archive_.is_quota = GetParam() % 2 == 0;
+  archive_.conditions.latency = {1ms, 60ms};
+  Dice& dice = world_.dice();
+  std::map<std::string, char> values{{"a", 'a'}, {"g/b", 'b'}, {"g/c", 'c'}};
+  for (const auto& [name, value] : values) Store(name, Steps(2), value);
+  ASSERT_EQ(Flush(), "");
+  for (char turn = '0'; turn < '0' + 70 && !HasFailure(); ++turn) {
+    archive_.capacity_bytes =
+        dice.Chance(0.1) ? archive_.used_bytes() + dice.Below(9000) : kCapacity;
+    auto& [name, value] = *std::next(values.begin(), dice.Below(3));
+    if (dice.Chance(0.3)) {
+      Delete(name);
+      Store(name, Steps(2), value = turn);
+    } else {
+      Fill(name, Steps(2), value = turn);
+    }
+    if (dice.Chance(0.05)) Purge(name);
+    pb::AdminRequest flush;
+    flush.set_flush(true);
+    if (dice.Chance(0.3)) std::ignore = world_.Run(Administer(client_, flush));
+    world_.RunFor(1ms * dice.Below(4000));
+    if (dice.Chance(0.1)) {
+      scenario_.cluster.Kill(*std::next(scenario_.cluster.machines.begin(), dice.Below(3)), 1s);
+      world_.RunFor(5s);
+    }
+    ExpectSoundPoint(archive_);
+  }
+  archive_.capacity_bytes = kCapacity;
+  EXPECT_EQ(Flush(), "");
+  ExpectSoundPoint(archive_);
+  ASSERT_TRUE(world_.Run(Evict(client_, true)).ok());
+  for (const auto& [name, value] : values) EXPECT_TRUE(Holds(name, Steps(2), value)) << name;
 }
 
 TEST_F(SizedArchive, ABackupKeepsItsParityInADestinationThatFillsAsItIsPruned) {

@@ -168,6 +168,7 @@ Task<Result<pb::AdminResponse>> AdminService::Advance(const pb::AdminRequest& re
 
 pb::AdminResponse AdminService::ProgressOfFlush(Version through, std::int64_t shards_left) {
   pb::AdminResponse response = Progress(checkpointer_.Flushed(through), shards_left);
+  response.set_archived(Raw(checkpointer_.last_gave_way()));
   for (const ShardEntry& shard : log_.state().shards)
     response.set_archived(response.archived() + Raw(std::min(shard.archived_through, through)));
   if (!response.done()) response.set_obstacle(checkpointer_.obstacles().Describe());

@@ -67,7 +67,10 @@ void Checkpointer::OnRecord(const AppliedRecord& applied) {
     if (!dirty_since_) dirty_since_ = Now();
     // History has given way, so its room is wanted now.
     const auto& edits = applied.record.change().edits();
-    if (!edits.empty() && edits[0].history().has_forget_through()) Want(last_change_);
+    if (!edits.empty() && edits[0].history().has_forget_through()) {
+      last_gave_way_ = last_change_;
+      Want(last_change_);
+    }
   } else if (IsRepair(applied.record)) {
     last_repair_ = applied.outcome.version;
     if (!dirty_since_) dirty_since_ = Now();
@@ -287,11 +290,8 @@ Task<> Checkpointer::KeepRecoveryPoint(Lighten lighten) {
         trouble_ = {};
     }
     if (!whole && obstacles_.ArchiveIsFull() && log_.IsCommitter() &&
-        log_.state().last_freed > lightened_) {
-      const Version at = log_.state().version;
-      const Status status = co_await lighten(log_.state(), base_.taken_at);
-      if (status.ok() || status.code() == Code::kNotFound) lightened_ = at;
-      if (lightened_ != at) co_await Sleep(options_.upkeep_period);
+        !(co_await lighten(log_.state(), base_.taken_at)).ok()) {
+      co_await Sleep(options_.upkeep_period);
     }
     co_await Trim();
   }

@@ -59,6 +59,8 @@ class Checkpointer {
   // The newest root's record. Never zero.
   Version last_archived() const { return last_archived_; }
 
+  // The newest record by which history made room in the archive.
+  Version last_gave_way() const { return last_gave_way_; }
   // Why the last recovery point could not be stored, or the older ones deleted.
   const Status& trouble() const { return trouble_; }
 
@@ -87,7 +89,7 @@ class Checkpointer {
   Appender& appender_;
   BacklogBudget backlog_;
   FlushObstacles obstacles_{log_};
-  Version lightened_{};  // The recovery point has no moment that had ended by then.
+  Version last_gave_way_{};
   Version last_archived_{1};
   Version wanted_{};
   Version last_change_{};

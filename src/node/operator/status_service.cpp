@@ -6,7 +6,7 @@
 #include "log/datasets.h"
 #include "log/panel.h"
 #include "node/access/access_control.h"
-#include "node/operator/history_service.h"
+#include "node/operator/history_reach.h"
 
 namespace upwell {
 namespace {

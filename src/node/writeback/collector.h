@@ -40,6 +40,7 @@ class Collector {
     MonotonicTime last_deletion = MonotonicTime::min();
   };
   Progress progress() const;
+  const StoredPoints& points() const { return points_; }
 
  private:
   struct Spared {

@@ -111,14 +111,14 @@ Task<Status> HistoryRoom::Count(HeldRoom& held, bool at_once, std::int64_t& wait
     const bool is_present_in_point =
         holder != nullptr && version <= point && point <= holder->version;
     if (holder != nullptr && !(at_once && is_present_in_point)) held.Add(*holder, bytes);
+    return holder != nullptr;
   };
   const auto add_waiting = [&](const ChunkKey& chunk, std::span<const DirtyPiece> pieces) {
     for (std::size_t i = 0; i < pieces.size(); ++i) {
       if (pieces[i].clears()) continue;
       const Version next = i + 1 < pieces.size() ? pieces[i + 1].version() : kLatest;
       const std::int64_t bytes = pieces[i].array().layout->chunk_bytes();
-      if (next == kLatest) waiting_bytes += bytes;
-      add(chunk, pieces[i].version(), next, bytes);
+      if (add(chunk, pieces[i].version(), next, bytes) || next == kLatest) waiting_bytes += bytes;
     }
   };
   for (const ShardId shard : log_.SeatedShards()) {

@@ -69,15 +69,9 @@ Task<Status> SweepForPoint(ArchiveIndex& index, const std::vector<ReadableView>&
   co_return Status();
 }
 
-}  // namespace
-
-bool HasEndedMoments(const LogState& point, const LogState& later) {
-  return !EndedMoments(point, later).empty();
-}
-
 // Owners delete nothing that a stored point needs, so the old one is whole until it is removed.
 Task<Status> LightenRecoveryPoint(GuardedArchive& archive, PulseKeeper& pulse, ArchiveIndex& index,
-                                  LogState present, Version kept_base) {
+                                  LogState present, Version kept_base, Version last_abandoned) {
   const Version taken_at = present.version;
   const Version first = FirstVersionOfEra(present.found.era());
   UPWELL_CO_LET(points, co_await RecoveryPoints::List(archive));
@@ -89,7 +83,8 @@ Task<Status> LightenRecoveryPoint(GuardedArchive& archive, PulseKeeper& pulse, A
   // A try that failed may have left one copy of the new point beside the old.
   const bool alone =
       std::ranges::count_if(points.all(), [first](Version one) { return one >= first; }) == 1;
-  if (alone && !HasEndedMoments(point, present)) co_return Status();
+  if (alone && points.newest() >= last_abandoned && !HasEndedMoments(point, present))
+    co_return Status();
   ForgetEndedMoments(point, present);
 
   const std::vector<ReadableView> views = ViewsOf(point);
@@ -115,6 +110,21 @@ Task<Status> LightenRecoveryPoint(GuardedArchive& archive, PulseKeeper& pulse, A
   UPWELL_CO_TRY(co_await PutCopies(archive, RecoveryPointCopies(taken_at), object));
   UPWELL_CO_TRY(co_await pulse.Confirm(*uploads));
   co_return co_await RemoveRecoveryPoints(archive, first, taken_at, kept_base);
+}
+
+}  // namespace
+
+bool HasEndedMoments(const LogState& point, const LogState& later) {
+  return !EndedMoments(point, later).empty();
+}
+
+Task<Status> PointLightener::Lighten(LogState present, Version kept_base) {
+  if (done_at_ >= std::max(present.last_freed, points_.last_abandoned())) co_return Status();
+  const Status status = co_await LightenRecoveryPoint(archive_, pulse_, index_, present, kept_base,
+                                                      points_.last_abandoned());
+  if (status.code() != Code::kNotFound) UPWELL_CO_TRY(status);
+  done_at_ = present.version;
+  co_return Status();
 }
 
 }  // namespace upwell

@@ -3,6 +3,7 @@
 
 #include "node/archive/guarded_archive.h"
 #include "node/archive/pulse_keeper.h"
+#include "node/writeback/stored_points.h"
 #include "tiers/archive/archive_index.h"
 
 namespace upwell {
@@ -11,9 +12,23 @@ namespace upwell {
 bool HasEndedMoments(const LogState& point, const LogState& later);
 
 // For an archive that is too full for a newer point. All arrays and named snapshots stay as they
-// were, even those that have been deleted since. `present` must be a state in which this node is
-// the committer, and that it names no other point after. Fails with kNotFound if there is no point.
-Task<Status> LightenRecoveryPoint(GuardedArchive& archive, PulseKeeper& pulse, ArchiveIndex& index,
-                                  LogState present, Version kept_base);
+// were, even those that have been deleted since.
+class PointLightener {
+ public:
+  PointLightener(GuardedArchive& archive, PulseKeeper& pulse, ArchiveIndex& index,
+                 const StoredPoints& points)
+      : archive_(archive), pulse_(pulse), index_(index), points_(points) {}
+
+  // Does nothing unless that lets the collector delete more. `present` must be a state in which
+  // this node is the committer, and that it names no other point after.
+  Task<Status> Lighten(LogState present, Version kept_base);
+
+ private:
+  GuardedArchive& archive_;
+  PulseKeeper& pulse_;
+  ArchiveIndex& index_;
+  const StoredPoints& points_;
+  Version done_at_{};
+};
 
 }  // namespace upwell

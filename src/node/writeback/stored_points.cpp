@@ -10,18 +10,16 @@ void StoredPoints::OnRecord(const pb::Record& record) {
     unlogged_.clear();
     read_.clear();
   }
+  if (!record.has_archived() && !record.has_checkpoint()) return;
+  if (!unlogged_.empty() && unlogged_.back().until == kLatest)
+    unlogged_.back().until = last_abandoned_ = log_.state().version;
   const LogMachine& machine = log_.machine();
-  if ((!record.has_archived() && !record.has_checkpoint()) ||
-      log_.state().recoverable >= machine.checkpoint().version ||
-      std::ranges::any_of(log_.AllShards(),
-                          [&](ShardId shard) { return machine.BehindCheckpoint(shard); })) {
-    return;
+  if (log_.state().recoverable >= machine.checkpoint().version) return;
+  for (std::uint32_t shard = 0; shard < log_.state().shards.size(); ++shard) {
+    if (machine.BehindCheckpoint(ShardId{shard})) return;
   }
-  for (const ShardId shard : log_.AllShards()) {
-    std::vector<ShardRoot>& roots = unlogged_[shard];
-    if (roots.empty() || roots.back().revision != log_.state().shard(shard).revision)
-      roots.push_back(log_.RootOf(shard));
-  }
+  Unlogged& point = unlogged_.emplace_back();
+  for (const ShardId shard : log_.AllShards()) point.roots.push_back(log_.RootOf(shard));
 }
 
 // The roots are noted before the listing. A point that it misses has those roots or later ones, or
@@ -30,12 +28,22 @@ Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
   const LogState checkpoint = log_.machine().checkpoint();
   Needed needed{.recoverable = log_.state().recoverable, .lightened_through = checkpoint.version};
   for (const ShardId shard : log_.SeatedShards()) {
-    if (log_.Owns(shard)) needed.shards.push_back({log_.RootOf(shard), unlogged_[shard]});
+    if (log_.Owns(shard)) needed.shards.push_back({log_.RootOf(shard), {}});
   }
+  const std::vector<Unlogged> unlogged = unlogged_;
   const Result<RecoveryPoints> listed = co_await RecoveryPoints::List(archive_);
   if (listed.code() == Code::kNotFound && needed.recoverable == Version{}) co_return needed;
   UPWELL_CO_TRY(listed);
+  const auto is_outdated = [&](const Unlogged& point) { return point.until <= listed->newest(); };
+  std::erase_if(unlogged_, is_outdated);
+  for (const Unlogged& point : unlogged) {
+    if (is_outdated(point)) continue;
+    for (auto& [newest, of_points] : needed.shards)
+      of_points.push_back(point.roots[Raw(newest.shard)]);
+    if (point.until != kLatest) needed.lightened_through = needed.recoverable;
+  }
   std::erase_if(read_, [&](const auto& point) { return !listed->all().contains(point.first); });
+  Version newest_version{};
   for (const Version taken_at : listed->all()) {
     if (taken_at < needed.recoverable) continue;
     if (!read_.contains(taken_at)) {
@@ -43,7 +51,9 @@ Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
       read_.emplace(taken_at, std::move(point));
     }
     const LogState& point = read_.at(taken_at);
-    if (point.version < needed.recoverable) continue;
+    // One that has landed after a later name counts for nothing.
+    if (taken_at == listed->newest()) newest_version = point.version;
+    if (point.version < needed.recoverable || point.version > newest_version) continue;
     needed.points.push_back(taken_at);
     if (HasEndedMoments(point, checkpoint)) needed.lightened_through = needed.recoverable;
     for (auto& [newest, of_points] : needed.shards) {

@@ -29,15 +29,24 @@ class StoredPoints {
   // For each that was accepted, except changes.
   void OnRecord(const pb::Record& record);
 
+  // A point that is taken at or after this outdates all that have missed their logging.
+  Version last_abandoned() const { return last_abandoned_; }
+
   // Fails unless it could read every point, the log's among them. One call at a time.
   Task<Result<Needed>> FindNeeded();
 
  private:
+  // While all shards had reached the checkpoint, a committer may have begun to store a point. It
+  // may land at any time, but `recover` passes it over once a later one is there.
+  struct Unlogged {
+    std::vector<ShardRoot> roots;
+    Version until = kLatest;  // It was taken before this.
+  };
+
   const LogView& log_;
   Archive& archive_;
-  // Wherever all shards had reached the checkpoint since the log's point, a committer may have
-  // begun to store another. It may land at any time.
-  std::map<ShardId, std::vector<ShardRoot>> unlogged_;
+  std::vector<Unlogged> unlogged_;  // Since the log's point, oldest first.
+  Version last_abandoned_{};
   std::map<Version, LogState> read_;  // By when they were taken.
 };
 

@@ -1,4 +1,4 @@
-#include "node/operator/history_service.h"
+#include "node/operator/history_reach.h"
 
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
