@@ -118,14 +118,14 @@ def test_write_back_to_s3_goes_on_without_the_latest_pulse(make_cluster):
         cluster.connect().create_array("a", (1,), "int8")[0] = 1
         cluster.run("flush")
         cluster.down()
-        for pulse in sorted(key for key in s3.objects if "cluster/" in key)[1:][-2:]:
+        for pulse in sorted(key for key in s3.objects if "/cluster/" in key)[1:][-2:]:
             del s3.objects[pulse]
         cluster.up()
         cluster.connect()["a"][0] = 2
         flush = cluster.run("flush", "--timeout=10s", check=False)
         cluster.down()
         s3.shutdown()
-    assert "the archive lacks cluster/" not in flush.stderr
+    assert flush.returncode == 0, flush.stderr
 
 
 def test_full_caches_take_over_from_a_node_that_stops_while_the_archive_is_away(make_cluster):
