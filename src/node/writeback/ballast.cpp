@@ -30,7 +30,7 @@ Task<> Ballast::Run() {
     }
     const bool full = roots_.room().IsFull();
     const std::int64_t wanted = full ? 0 : WantedPieces();
-    if (!full && (Now() < refills_at || wanted <= stored.value_or(0))) continue;
+    if (!full && (Now() < refills_at || wanted == stored.value_or(0))) continue;
     refills_at = Now() + kPeriodsBeforeRefill * options_.upkeep_period;
     if (stored == wanted || !co_await roots_.archive().FreeBytes()) continue;
     const bool acts = full
