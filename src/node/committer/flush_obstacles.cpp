@@ -14,7 +14,7 @@ void FlushObstacles::Hear(const pb::HeartbeatRequest& vitals) {
     return entry.first == member || !Counts(entry.first, entry.second);
   });
   if (!vitals.flush_obstacle().empty())
-    reports_[member] = {vitals.flush_obstacle(), vitals.archive_is_full()};
+    reports_[member] = {vitals.flush_obstacle(), vitals.archive_is_full(), vitals.lacks_pieces()};
 }
 
 bool FlushObstacles::Counts(MemberId member, const Report& report) const {
@@ -31,6 +31,12 @@ std::string FlushObstacles::Describe() const {
   const LogState& state = log_.state();
   for (const auto& [member, report] : reports_) {
     if (!Counts(member, report)) continue;
+    const auto is_awaited = [](const auto& entry) { return entry.second->awaited(); };
+    if (!report.archive_is_full &&
+        (report.lacks_pieces || std::ranges::any_of(state.lost, is_awaited))) {
+      return "some may be on no running node. `upwell lost` says whose disk has them, and "
+             "`upwell lost --accept` gives them up";
+    }
     return fmt::format("node {} says: {}{}", Raw(state.members.at(member).node), report.obstacle,
                        report.archive_is_full ? ". Add room, or delete or drop data; if little "
                                                 "comes free, that must include the writes that wait"

@@ -23,6 +23,7 @@ class FlushObstacles {
   struct Report {
     std::string obstacle;
     bool archive_is_full = false;
+    bool lacks_pieces = false;
     MonotonicTime at = Now();
   };
 

@@ -3,6 +3,7 @@
 #include "node/archive/archive_names.h"
 #include "node/archive/recovery_points.h"
 #include "node/writeback/views.h"
+#include "tiers/common/loss.h"
 
 namespace upwell {
 namespace {
