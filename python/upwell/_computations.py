@@ -27,7 +27,11 @@ _WRITES = {("upwell._xarray.once", "Once")}
 def _salted(key: Any, salt: str) -> Any:
     if isinstance(key, tuple):
         return _salted(key[0], salt), *key[1:]
-    return key if str(key).startswith(PERSISTED_PREFIX) else f"{key}-{salt}"
+    return f"{key}-{salt}"
+
+
+def _is_persisted(key: Any) -> bool:
+    return str(key[0] if isinstance(key, tuple) else key).startswith(PERSISTED_PREFIX)
 
 
 def _users_of_handles(graph: dict[Any, Any]) -> set[Any]:
@@ -64,16 +68,17 @@ class _Apart:
     """Stands for one of dask's expressions. The scheduler asks it for its tasks."""
 
     expr: Any
-    outputs: set[Any]
+    outputs: dict[Any, Any]  # With the keys under which the client awaits them.
     salt: str
 
     @functools.cached_property
     def _graph(self) -> dict[Any, Any]:
-        return dict(cull(convert_legacy_graph(self.expr.__dask_graph__()), self.outputs))
+        return dict(cull(convert_legacy_graph(self.expr.__dask_graph__()), {*self.outputs}))
 
     @functools.cached_property
     def _names(self) -> dict[Any, Any]:
-        return {key: _salted(key, self.salt) for key in _users_of_handles(self._graph)}
+        found = _users_of_handles(self._graph)
+        return {key: self.outputs.get(key) or _salted(key, self.salt) for key in found}
 
     def __dask_graph__(self) -> dict[Any, Any]:
         graph, names = dict(self._graph), self._names
@@ -82,8 +87,8 @@ class _Apart:
         for old, new in names.items():
             node = graph.pop(old).substitute(names, key=new)
             graph[new] = _with_shuffles(node, ids) if ids else node
-        for old in self.outputs - names.keys():
-            if (new := _salted(old, self.salt)) != old:
+        for old in self.outputs.keys() - names.keys():
+            if (new := self.outputs[old]) != old:
                 graph[new] = Alias(new, old)
         return graph
 
@@ -114,8 +119,10 @@ def install() -> None:
             return usual(client, expr, keys, *args, **options)
         # A write that is submitted twice at once must still be one.
         salt = tokenize(sorted(set(_writes(operands, keys))) or uuid.uuid4().hex)
-        names = {key: _salted(key, salt) for key in keys}
-        futures = usual(client, _Apart(expr, {*keys}, salt), [*names.values()], *args, **options)
+        # What is persisted stays in graphs, and `_persisting` has given it the names that it needs.
+        persists = any(map(_is_persisted, keys))
+        names = {key: key if persists else _salted(key, salt) for key in keys}
+        futures = usual(client, _Apart(expr, names, salt), [*names.values()], *args, **options)
         return {key: futures[new] for key, new in names.items()}
 
     Client._graph_to_futures = submit  # type: ignore[method-assign, assignment]

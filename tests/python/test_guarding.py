@@ -154,3 +154,14 @@ def test_a_read_ends_though_its_labels_are_written_again_and_again(forecast, ope
     x[:] = [0, 1]
     monkeypatch.setattr(_guarding.Guard, "holds", overtaken)
     assert data.sst.values.ravel().tolist() == [1] * 6
+
+
+@pytest.mark.xfail(strict=True, reason="the log does not say which steps of a label were rewritten")
+def test_a_large_label_along_the_steps_is_guarded(store, name, url):
+    zeros = ("time", "x"), np.zeros((2, _guarding.MAX_OTHER_LABEL_CELLS))
+    upwell.to_upwell(xr.Dataset({"sst": zeros}, {"lat": zeros}), url)
+    data = xr.open_dataset(url)
+    data.lat.load()
+    store[name]["lat"][:] = store[name]["sst"][:] = 1
+    with pytest.raises(upwell.Dropped):
+        data.sst.load()

@@ -75,6 +75,13 @@ def test_a_computation_takes_no_blocks_from_one_that_runs(field, client, opening
         assert values(lazy.persist(optimize_graph=optimize)) == {3}
 
 
+def test_what_is_persisted_beside_cells_keeps_its_name(field, client):
+    plain = dask.delayed(sum)([1, 2])
+    kept, cells = client.persist([plain, da.from_array(field)])
+    client.gather(client.futures_of(cells))
+    assert [future.key for future in client.futures_of(kept)] == [plain.key]
+
+
 def test_a_computation_keeps_its_annotations_and_its_other_results(field, client):
     with dask.annotate(workers="nobody"):
         stuck = client.compute(da.from_array(field).sum(), optimize_graph=False)

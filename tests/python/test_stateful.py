@@ -11,6 +11,7 @@ from stateful import operations
 from stateful.c_client import CClient
 from stateful.declared import bare_log, on_cluster
 from stateful.playing import play, shrink
+from stateful.readers import world as readers
 from stateful.world import World
 
 import upwell
@@ -78,3 +79,11 @@ def test_a_cluster_follows_them_with_restores_and_a_restricted_user(tmp_path):
         with on_cluster.worlds(tmp_path, *prepared) as new_world:
             accepted = play_all(new_world, range(40))
     assert accepted["a cycle expires"] and accepted["a window drops steps"] and accepted["restore"]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_reader_shows_what_one_model_does(place, seed, tmp_path_factory):
+    scratch = tmp_path_factory.mktemp("readers")
+    with readers.worlds(scratch, *readers.prepare(place[0], scratch)) as new_world:
+        accepted = play_all(new_world, [seed])
+    assert accepted["append"] and accepted["dataset"] and accepted["view"]

@@ -18,9 +18,10 @@ import upwell
 from stateful import cells
 from stateful.declared import bare_log, on_cluster
 from stateful.playing import play, shrink
+from stateful.readers import world as readers
 
 PROGRESS_EVERY_S = 60
-SUITES = {"cells": cells, "declared": on_cluster, "log": bare_log}
+SUITES = {"cells": cells, "declared": on_cluster, "log": bare_log, "readers": readers}
 
 
 def work(seeds, prepared, options, shrunk, results):
