@@ -25,8 +25,9 @@ Two now have four machines, one sets `trust_log_through`, and one asserts the wa
 `BulkLoad.SlowsWithoutFailingForAnArchiveTwoSecondsAway` failed with 571 s against 533. Over 24 seeds it took 402 to 571 s with the fix, 455 on average, and 402 to 507 s without, 442 on average.
 A delay of 1 us in the wait made it pass. For large writes it now holds the same seed to the same rate over three times as much data.
 
-**Not built.** We meant to have a node that finds the log gone back stop the others. But one old disk may rightly lose a batch that was never acknowledged, and that only the absent node had read.
-That node would then stop a sound cluster at each of its starts. A bookmark does not say whether its batch was acknowledged.
+**Telling the others.** A node whose bookmark refutes the log now calls the members before it exits. They stop if the log is still too short. Otherwise `status` names the node until it registers or is drained.
+We first meant to stop them for good in either case. But one old disk may rightly lose a batch that was never acknowledged, and that only the absent node had read. That node would then stop a sound cluster,
+and the recovery would lose its newer writes. `OldLog.TheOneNodeThatNoticesStopsTheOthers` and `OldLog.IsNoticedAlthoughItHasGrownAgain` test the two cases.
 
 **Left.** The list of witnesses is saved up to 100 ms after a registration, so a snapshot in that moment, with two more machines absent and a third down, is not covered. A site's own etcd starts with no proof,
 so there a node that was paused may still wake on an old log, if a third machine had the spare bookmark and no pulse followed.

@@ -17,6 +17,7 @@
 #include "node/member/log_finder.h"
 #include "node/member/log_witness.h"
 #include "node/member/membership.h"
+#include "node/member/objections.h"
 #include "node/member/old_nodes.h"
 #include "node/member/reach_check.h"
 #include "node/operator/backup_service.h"
@@ -88,7 +89,10 @@ class Node {
   Task<> Live(Future<bool> stop) {
     tasks_.Spawn(witness_list_.Run());
     if (world_.log_servers != nullptr) tasks_.Spawn(log_finder_.Run(*world_.log_servers));
-    if (const Status opened = co_await Open(); !opened.ok()) co_return exit_.Set(opened);
+    if (const Status opened = co_await Open(); !opened.ok()) {
+      co_await objections_.Raise(opened);
+      co_return exit_.Set(opened);
+    }
     open_ = true;
     tasks_.Spawn(bookmark_.Run());
     tasks_.Spawn(barriers_.Run());
@@ -213,6 +217,7 @@ class Node {
     Route<FollowMethod>(relay_, &Relay::Follow);
     Route<LogPageMethod>(pages_, &LogPages::Serve);
     Route<BookmarkMethod>(*this, &Node::NoteBookmark);
+    Route<ObjectionMethod>(objections_, &Objections::Hear);
     Route<WitnessMethod>(witness_, &LogWitness::Testify);
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
     Route<ListBlocksMethod>(mirror_, &Mirror::List);
@@ -366,6 +371,7 @@ class Node {
   WitnessList witness_list_{log_, options_, world_.runtime, world_.disk,
                             /*names_all=*/world_.log_servers != nullptr};
   LogWitness witness_{log_, options_, caller_, follower_, bookmark_, witness_list_, membership_};
+  Objections objections_{log_, options_, caller_, exit_, follower_, bookmark_};
   LogFinder log_finder_{log_,           world_.runtime, world_.disk, archive_,
                         world_.archive, follower_,      bookmark_,   witness_list_};
   ShardMover mover_{log_, options_, counters_, appender_, election_, adaptive_};
@@ -460,11 +466,11 @@ class Node {
   Auditor auditor_{log_};
   HistoryQueries history_{log_, world_.runtime, barriers_, appender_.clock()};
   WaitService waits_{log_};
-  StatusService status_{log_,       options_,   counters_,         barriers_, tiers_,
-                        pieces_,    dirty_,     images_,           archiver_, scrubber_,
-                        collector_, pulse_,     checkpointer_,     losses_,   archive_,
-                        admission_, *usage_,    reads_.advice(),   appender_, notes_,
-                        freshness_, world_.log, world_.log_members};
+  StatusService status_{log_,       options_,    counters_,       barriers_,         tiers_,
+                        pieces_,    dirty_,      images_,         archiver_,         scrubber_,
+                        collector_, pulse_,      checkpointer_,   losses_,           archive_,
+                        admission_, *usage_,     reads_.advice(), appender_,         notes_,
+                        freshness_, objections_, world_.log,      world_.log_members};
 
   Server server_{world_.runtime,
                  {.tokens = options_.tokens,

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/catalog/admin.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
@@ -364,6 +365,8 @@ TEST_P(OldLogAndPause, TheNodeWhoseLogHasGrownPastTheLostPulsesLeavesTheArchiveA
   const SimLogStore::Contents before = cluster_.log.Copy();
   ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.one_chunk)).ok());
   scenario_.world.RunFor(4s);
+  // The others would stop it, if they started again.
+  for (Machine& machine : cluster_.machines) machine.dead = &machine != &paused_;
   cluster_.log.Restore(before);
   scenario_.world.RunFor(5s);
   const auto objects = cluster_.archive.objects;
@@ -382,6 +385,17 @@ INSTANTIATE_TEST_SUITE_P(OldLog, OldLogAndPause,
 TEST_F(OldLog, IsNoticedAlthoughItHasGrownAgain) {
   cluster_.archive.conditions.away = true;  // So that it tells nothing, and nothing is trimmed.
   EXPECT_THAT(ExitAfterLogGrewFor(30s), HasSubstr("is not the one that this node has read"));
+  const ClusterStatus status = *scenario_.world.Run(GetStatus(scenario_.testbed.client));
+  EXPECT_THAT(status.nodes.back().problems,
+              testing::Contains(HasSubstr("node 1 has read a later log")));
+}
+
+TEST_F(OldLog, TheOneNodeThatNoticesStopsTheOthers) {
+  cluster_.archive.conditions.away = true;
+  scenario_.world.RunFor(5min);
+  EXPECT_THAT(ExitAfterLogGrewFor(10s), HasSubstr("it ends at batch"));
+  for (const std::size_t other : {1, 2})
+    EXPECT_THAT(cluster_.machines[other].last_exit.message(), HasSubstr("node 1 has read batch"));
 }
 
 }  // namespace

@@ -144,6 +144,7 @@ void StatusService::AddProblems(pb::StatusResponse& status, const Rights& rights
     const bool plain = trouble.ok() || rights.MayRead("");
     report(what, plain ? trouble : Status(trouble.code(), "an admin's `upwell status` says why"));
   };
+  for (std::string& problem : objections_.Problems()) status.add_problems(std::move(problem));
   if (!barriers_.ReachesLog()) status.add_problems("it cannot reach the log in etcd");
   for (std::string& warning : CatalogWarnings(*log_.state().catalog, options_.memory_bytes)) {
     status.add_problems(std::move(warning));

@@ -4,6 +4,7 @@
 #include "base/counters.h"
 #include "node/committer/checkpointer.h"
 #include "node/common/options.h"
+#include "node/member/objections.h"
 #include "node/read/layout_advice.h"
 #include "node/read/read_admission.h"
 #include "node/repair/loss_service.h"
@@ -28,7 +29,7 @@ class StatusService {
                 const Checkpointer& checkpointer, const LossService& losses,
                 const GuardedArchive& archive, const ReadAdmission& admission, Usage& usage,
                 const LayoutAdvice& advice, const Appender& appender, const Notes& notes,
-                const Freshness& freshness, LogStore& log_store,
+                const Freshness& freshness, const Objections& objections, LogStore& log_store,
                 std::span<const LogMember> log_members)
       : log_(log),
         options_(options),
@@ -51,6 +52,7 @@ class StatusService {
         appender_(appender),
         notes_(notes),
         freshness_(freshness),
+        objections_(objections),
         log_store_(log_store),
         log_members_(log_members) {}
 
@@ -82,6 +84,7 @@ class StatusService {
   const Appender& appender_;
   const Notes& notes_;
   const Freshness& freshness_;
+  const Objections& objections_;
   LogStore& log_store_;
   std::span<const LogMember> log_members_;
 };
