@@ -8,6 +8,9 @@ A newcomer now first removes any member that does not run and whose name does no
 **A leader that hangs.** On SIGTERM, etcd's leader closes its port and then waits for a call to a dead member that has no timeout. With three members all calls failed meanwhile.
 The process beside it now outlasts that signal, and kills etcd 5 s after its port has closed. A limit in the unit file would have helped only under systemd.
 
+**A member that does no work** kept its place for as long as it answered on its port, as the journal admitted. The process beside it now kills it once it has failed its barriers for 30 s while a majority passed theirs.
+It then rejoins, or is replaced. That costs each member two barriers every 5 s.
+
 **Tests.** `test_etcd_machines.py` has one for each.
 
 A review, also by a model, found three more by reading. They are mended, but have no test, since none was reproduced.

@@ -10,6 +10,7 @@
 #include "host/services/open_archive.h"
 #include "node/member/log_finder.h"
 #include "os/files.h"
+#include "os/machine.h"
 
 namespace upwell {
 namespace {
@@ -20,6 +21,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kRosterNote = "roster";
 constexpr std::string_view kLeftNote = "roster-left";
 constexpr std::string_view kHostNote = "host";
+constexpr std::string_view kHostNameNote = "host-name";
 constexpr std::string_view kFoundedNote = "founded";
 constexpr std::string_view kAuthorities = "authorities.pem";
 constexpr std::string_view kOwnCertificate = "host.pem";
@@ -44,6 +46,18 @@ Result<Identity> ReadRole(const TlsFiles& role) {
 }  // namespace
 
 std::string NotedHost(const fs::path& data_dir) { return ReadNote(data_dir / kHostNote); }
+
+Status CheckNameIsNoLeftover(const std::string& host, const fs::path& data_dir) {
+  const auto brief = [](const std::string& name) { return name.substr(0, name.find('.')); };
+  const std::string noted = ReadNote(data_dir / kHostNameNote);
+  if (noted == brief(HostName())) return {};
+  if (noted != brief(host) || !ResolvesToLoopback(host))
+    return ReplaceFile(data_dir / kHostNameNote, brief(HostName()));
+  return Error(
+      Code::kUnavailable,
+      "this machine seems to be a clone of {0}; take {0} off its loopback address in /etc/hosts",
+      host);
+}
 
 // etcd insists that a peer's certificate names its host, which `init` knew only for the first
 // members. But all members have one key, so they can certify each other with it.

@@ -21,6 +21,10 @@ struct MemberOptions {
 // The host that has run a member in this directory, or else nothing.
 std::string NotedHost(const std::filesystem::path& data_dir);
 
+// Fails if `host` was the machine's name when this directory was last used, is so no more, and
+// leads here only by loopback. A clone's /etc/hosts may still say so.
+Status CheckNameIsNoLeftover(const std::string& host, const std::filesystem::path& data_dir);
+
 // Makes the certificates that the member needs besides those of its role. Call it before `Open`.
 Status PrepareCertificates(const MemberOptions& options);
 

@@ -127,7 +127,8 @@ bool IsPortFree(OwnPlace& place, const std::string& address) {
 Task<Status> CheckAddressIsOwn(OwnPlace& place) {
   const Candidate& own = place.options().own;
   const std::optional<std::string> client = AddressIn(own, place.index().value_or(0));
-  if (!client || IsThisMachine(own.host)) co_return Status();
+  if (!client) co_return Status();
+  if (IsThisMachine(own.host)) co_return CheckNameIsNoLeftover(own.host, place.dir());
   // The address may be mapped to this machine, as to a container.
   const std::string address = PeerAddressOf(*client);
   UPWELL_CO_LET(listener, Listen(place.runtime().poller(), ListenAddress(address), place.tls()));

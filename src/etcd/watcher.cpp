@@ -18,6 +18,8 @@ namespace {
 
 constexpr Duration kWatchPeriod = 1s;
 constexpr Duration kTimeToHandOver = 5s;
+constexpr Duration kLeastTimeToWork = 30s;
+constexpr int kTriesToWork = 6;
 constexpr Duration kDamageCheckGap = 30s;  // While all members run.
 constexpr int kPausesPerDamageCheck = 20;  // Each as long as the check took.
 
@@ -60,6 +62,31 @@ Task<> KillIfStopHangs(OwnPlace& place, int own, pid_t member) {
   kill(member, SIGKILL);
 }
 
+// It would keep its place for as long as it answers the roll call, and keep others from rejoining.
+Task<> KillIfUseless(OwnPlace& place, int own, pid_t member) {
+  const auto works = [&](int one) -> Task<bool> {
+    const auto log =
+        OpenEtcdLogStore(place.runtime(), {.endpoints = {place.roster().members[one]},
+                                           .prefix = place.options().settings.etcd_prefix,
+                                           .tls = place.Ensemble().tls()});
+    co_return log.ok() && (co_await (*log)->Barrier()).ok();
+  };
+  const Duration patience = std::max(place.options().replace_after, kLeastTimeToWork);
+  for (MonotonicTime excused_at = Now(); Now() < excused_at + patience;) {
+    co_await Sleep(patience / kTriesToWork);
+    std::size_t others = 0;
+    const int places = static_cast<int>(place.roster().members.size());
+    if (!co_await works(own)) {
+      for (int other = 0; other < places; ++other) {
+        if (other != own && co_await works(other)) ++others;
+      }
+    }
+    if (others < MajorityOf(places)) excused_at = Now();
+  }
+  spdlog::warn("etcd does no work here although the others do, so it is killed");
+  kill(member, SIGKILL);
+}
+
 // A member that is away may get the leader's database when it returns.
 Task<> KeepLeadOffDamage(OwnPlace& place, int own, const std::vector<int>& running) {
   for (MonotonicTime checked_at = Now();; co_await Sleep(kWatchPeriod)) {
@@ -82,6 +109,7 @@ Task<> WatchWhileSeated(OwnPlace& place, pid_t member) {
   Scope duties;
   duties.Spawn(MarkOnceCurrent(place, *own));
   duties.Spawn(KillIfStopHangs(place, *own, member));
+  duties.Spawn(KillIfUseless(place, *own, member));
   duties.Spawn(KeepLeadOffDamage(place, *own, running));
   Absences absences(place.options().replace_after);
   for (bool has_quorum = true;; co_await Sleep(kWatchPeriod)) {

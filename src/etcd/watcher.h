@@ -7,8 +7,8 @@
 namespace upwell {
 
 // It keeps the roster on the member's disk, reports the members that are dead, and tells those that
-// wait how far this one's log reaches. It stops a member whose successor votes or whose own stop
-// hangs, and ends with it. It takes the lead from a member that has damaged data.
+// wait how far this one's log reaches. It stops a member whose successor votes, that does no work,
+// or whose own stop hangs, and ends with it. It takes the lead from a member that has damaged data.
 class Watcher {
  public:
   // Call it before this process has any thread, runtime or lock of its own.

@@ -45,6 +45,16 @@ std::string NetworkStackId() {
 
 bool Resolves(const std::string& host) { return HasAddressIn(host, AF_UNSPEC); }
 
+bool ResolvesToLoopback(const std::string& host) {
+  addrinfo* first = nullptr;
+  if (getaddrinfo(host.c_str(), nullptr, nullptr, &first) != 0) return false;
+  std::array<char, NI_MAXHOST> text{};
+  getnameinfo(first->ai_addr, first->ai_addrlen, text.data(), text.size(), nullptr, 0,
+              NI_NUMERICHOST);
+  freeaddrinfo(first);
+  return Address{text.data()}.IsLoopback();
+}
+
 // Only a local address can be bound.
 bool IsThisMachine(const std::string& host) {
   addrinfo* first = nullptr;

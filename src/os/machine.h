@@ -18,6 +18,7 @@ std::string BootId();
 std::string NetworkStackId();
 
 bool Resolves(const std::string& host);
+bool ResolvesToLoopback(const std::string& host);
 
 // Whether `host` resolves to one of this machine's addresses.
 bool IsThisMachine(const std::string& host);

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, upwell, wait_until
 from test_deployment import MACHINES, Deployment, copy_running, deployment  # noqa: F401
+from test_etcd_limits import give_etcd_a_flag
 from test_etcd_sites import OWN_NETWORK, has_own_network
 from test_etcd_succession import SOON, await_marks
 
@@ -20,12 +21,12 @@ def shell(line):
 
 @contextlib.contextmanager
 def named_machines(root):
-    """Machine M is called nM. Needs a network and mounts of its own."""
+    """Machine M is called nM. Needs a network, mounts and a host name of its own."""
     (root / "hosts").write_text("".join(f"10.9.0.{m} n{m}\n" for m in range(1, 6)))
     (root / "nsswitch.conf").write_text("hosts: files\n")
     for name in ("hosts", "nsswitch.conf"):
         shell(f"mount --bind '{root}/{name}' /etc/{name}")
-    shell("ip link set lo up")
+    shell("ip link set lo up && hostname n1")
     for machine in range(1, 5):
         shell(f"ip address add 10.9.0.{machine}/32 dev lo")
     site = Deployment(root, host="n{}")
@@ -63,8 +64,22 @@ def a_clone_never_runs_under_its_originals_identity(site):
     shell(f"ip link add near up type veth peer name far netns {fifth.pid}")
     shell(f"{there} sh -c 'ip link set lo up; ip link set far up'")
     shell(f"{there} ip address add 10.9.0.5/24 dev far && ip route add 10.9.0.5 dev near")
-    command = [*there.split(), BINARY, *site.command("etcd", 1)[:3], f"--etcd-dir={clone}"]
-    for flags, words in [([], "n5 has no place"), (["--member=1"], "do not come to this machine")]:
+    own_hosts = site.root / "clones-hosts"
+    mounted = ["unshare", "-m", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', own_hosts]
+    command = [
+        *there.split(),
+        *mounted,
+        BINARY,
+        *site.command("etcd", 1)[:3],
+        f"--etcd-dir={clone}",
+    ]
+    hosts = (site.root / "hosts").read_text()
+    for flags, first, words in [
+        ([], "127.0.1.1", "seems to be a clone of n1"),
+        ([], "10.9.0.1", "n5 has no place"),
+        (["--member=1"], "10.9.0.1", "do not come to this machine"),
+    ]:
+        own_hosts.write_text(hosts.replace("10.9.0.1", first))
         with open(log, "w") as output:
             process = subprocess.Popen(command + flags, stdout=output, stderr=output)
         try:
@@ -81,7 +96,7 @@ def a_clone_never_runs_under_its_originals_identity(site):
     [a_member_whose_name_is_gone_is_replaced, a_clone_never_runs_under_its_originals_identity],
 )
 def test_with_names(tmp_path, story):
-    command = [*OWN_NETWORK, "--mount", sys.executable, __file__, tmp_path, story.__name__]
+    command = [*OWN_NETWORK, "--mount", "--uts", sys.executable, __file__, tmp_path, story.__name__]
     subprocess.run(command, check=True)
 
 
@@ -110,6 +125,23 @@ def test_the_leader_stops_beside_a_member_that_is_silent(deployment):  # noqa: F
     time.sleep(5)
     deployment.running["etcd", leader].terminate()
     assert deployment.running["etcd", leader].wait(60) < 0
+
+
+def test_a_member_that_answers_but_does_no_work_is_replaced(tmp_path, monkeypatch):
+    site = Deployment(tmp_path)
+    site.etcd_flags = [SOON]
+    try:
+        for machine in MACHINES:
+            upwell(*site.command("etcd", machine), "--found")
+            with monkeypatch.context() as patch:
+                if machine == 3:
+                    give_etcd_a_flag("--max-txn-ops=0", tmp_path, patch)
+                site.start("etcd", machine)
+            site.start("node", machine)
+        site.start("etcd", 4)
+        wait_until((tmp_path / "etcd-4/member/original").exists, 150)
+    finally:
+        site.scrap()
 
 
 if __name__ == "__main__":
