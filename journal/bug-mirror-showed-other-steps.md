@@ -12,4 +12,4 @@ appeared chunk by chunk.
 `published=True` refuses any group whose arrays have published nothing along an undeclared dimension. Mirrors have always copied such masks and grids beside their runs, so they refuse only if the dimension's name or labels
 speak of time. A run along an undeclared dimension with neither still passes for a static field until its first step is published.
 
-**Tests.** The last three in `tests/python/test_mirror.py`, and `test_a_step_that_fills_a_gap_is_never_half_there`.
+**Tests.** In `tests/python/test_mirror.py`: `test_steps_along_an_undeclared_time_are_not_shown_unasked` and the two after it, and `test_a_step_that_fills_a_gap_is_never_half_there`.

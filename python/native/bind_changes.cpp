@@ -15,6 +15,7 @@ void BindChanges(nb::module_& module) {
       .def_ro("life", &LogPlace::life)
       .def_ro("version", &LogPlace::version)
       .def_ro("starts", &LogPlace::starts)
+      .def("remembers", &LogPlace::Remembers)
       .def("follows", &LogPlace::Follows);
 
   module.def("log_place", Blocking(&Cluster::Place));

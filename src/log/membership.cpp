@@ -8,6 +8,8 @@
 namespace upwell {
 namespace {
 
+constexpr std::size_t kMaxRememberedStarts = 256;
+
 // An era's ids last for millions of restarts.
 constexpr std::uint32_t kMaxSkippedIds = 1U << 26;
 
@@ -70,6 +72,10 @@ Status Register(LogState& state, const pb::Register& request) {
   node.registration.set_node(Raw(id));
   node.member = MemberId{Raw(state.version)};
   state.members[node.member] = {.node = id};
+  if (state.level >= Level::kRelease06) {
+    state.starts[state.version] = request.nonce();
+    if (state.starts.size() > kMaxRememberedStarts) state.starts.erase(state.starts.begin());
+  }
   return {};
 }
 

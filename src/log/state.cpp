@@ -172,6 +172,10 @@ pb::State Encode(const LogState& state) {
     out.add_unsettled_cells(Raw(array));
     out.add_unsettled_cells(cells);
   }
+  for (const auto& [version, nonce] : state.starts) {
+    out.add_starts(Raw(version));
+    out.add_starts(nonce);
+  }
   for (const auto& [array, marks] : state.write_marks) *out.add_write_marks() = marks;
   if (!state.history.empty()) *out.mutable_history() = Encode(state.history);
   out.mutable_decided()->Assign(state.decided.begin(), state.decided.end());
@@ -205,6 +209,8 @@ Result<LogState> Decode(const pb::State& state) {
   for (int i = 0; i + 1 < state.unsettled_cells_size(); i += 2)
     out.unsettled_cells[ArrayId{state.unsettled_cells(i)}] =
         static_cast<std::int64_t>(state.unsettled_cells(i + 1));
+  for (int i = 0; i + 1 < state.starts_size(); i += 2)
+    out.starts[Version{state.starts(i)}] = state.starts(i + 1);
   for (const pb::WriteMarks& marks : state.write_marks())
     out.write_marks.Set(ArrayId{marks.array()}, marks);
   for (const pb::User& user : state.users()) UPWELL_TRY(out.users.Add(user, Version{user.grant()}));

@@ -94,6 +94,9 @@ struct LogState {
   // Only at a checkpoint: the low halves of the ids decided since the horizon. They let a recovery
   // tell which pieces on the nodes' disks it lacks. `Encode` sorts them.
   std::vector<std::uint64_t> decided;
+  // From level 6 on: the nonces of the latest starts of any nodes. They tell a log from a copy of
+  // it that has been started on its own.
+  std::map<Version, std::uint64_t> starts = {};
   HistoryState history = {};  // From level 5 on.
 
   bool founded() const { return !shards.empty(); }

@@ -29,10 +29,7 @@ def test_a_reader_of_one_group_misses_no_overwrite_across_a_restart(cluster, tmp
     np.testing.assert_equal(of_copy(copy), of_source(run))
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="no node is left that started before its version")
-
-
-@pytest.mark.parametrize("undoing", ["recover", "put back", pytest.param("restart", marks=UNSEEN)])
+@pytest.mark.parametrize("undoing", ["recover", "put back", "restart"])
 def test_a_mirror_is_set_back_only_on_request(cluster, tmp_path, undoing):
     new_run(db := cluster.connect(), "run", 0)
     db.flush()

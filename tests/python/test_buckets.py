@@ -95,12 +95,22 @@ def test_a_second_writer_is_refused_while_the_first_runs(store, name, bucket, mo
     np.testing.assert_equal(of_copy(store_of(target)), of_source(run))
 
 
-def test_a_mirror_that_was_overtaken_has_its_old_cells_mended(store, name, bucket, monkeypatch):
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only it knew of its put")
+
+
+@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=UNTOLD)])
+def test_a_mirror_that_was_overtaken_has_its_old_cells_mended(
+    store, name, bucket, monkeypatch, is_killed
+):
     run, target = new_run(store, name, 0, chunks=(1, 3, 3)), f"{bucket}/{name}"
 
     def rival():
         run["sst"][0] = 2
         upwell.mirror_files(run, target)
+        if is_killed:  # Its put still lands, but it can tell nobody.
+            monkeypatch.setattr(
+                "upwell._mirror.ledger.Book.give_way", lambda _: FileExistsError("another mirror")
+            )
 
     upwell.mirror_files(run, target)
     run["sst"][0] = 1

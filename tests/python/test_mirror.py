@@ -503,3 +503,20 @@ def test_a_run_keeps_its_own_steps_in_the_mirror_of_its_parent(store, name, targ
     run.append({"sst": np.ones((2, 3))})
     upwell.mirror_files(store[name], target)
     assert of_copy(target)["lagged/sst"][1].sum() == 6
+
+
+def test_all_is_compared_once_the_cluster_has_forgotten_its_starts(
+    store, name, target, monkeypatch
+):
+    upwell.mirror_files(run := new_run(store, name, 6), target)
+    (target / "sst/c/0/0/0").unlink()
+    monkeypatch.setattr(upwell._native.LogPlace, "remembers", lambda *_: False, raising=False)
+    assert chunks_sent(run, target) == ["sst/c/0/0/0"]
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells it from a static field")
+def test_steps_along_a_dimension_without_any_sign_of_time_are_not_shown(store, name, target):
+    run = store.create_group(name)
+    run.create_array("zeta", (2, 4), "f4", dims=("n", "x"))[0, :2] = 1
+    with pytest.raises(ValueError, match="set_steps"):
+        upwell.mirror_files(run, target)

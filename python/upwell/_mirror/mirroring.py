@@ -1,6 +1,7 @@
 """`mirror_files`: brings a copy of a group up to date, once or for as long as it runs."""
 
 import contextlib
+import dataclasses
 import functools
 import logging
 import os
@@ -70,6 +71,8 @@ class Mirror:
                 "that may hold data which the cluster has lost; save what you need, and then pass "
                 "--recheck"
             )
+        if old.since and not now.remembers(old.since):  # It may have been put back unseen.
+            old = dataclasses.replace(old, since=None)
         decoded = functools.partial(self._texts.decoded, session, now.version)
         showing = Showing(root, self._unpublished, old, self._forms, self._wide, decoded)
         self._forms, written = showing.forms, {}

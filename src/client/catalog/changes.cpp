@@ -18,6 +18,8 @@ Task<Result<LogPlace>> FindLogPlace(Client& client) {
   UPWELL_CO_LET(now, co_await AskForLogPlace(client));
   LogPlace place{now.cluster(), now.life(), now.version()};
   for (const auto& start : now.starts()) place.starts[start.version()] = start.nonce();
+  for (const auto& start : now.recent_starts())
+    place.recent_starts[start.version()] = start.nonce();
   co_return place;
 }
 

@@ -87,6 +87,11 @@ Answered<LogPlaceMethod> ChangeService::Place(const pb::LogPlaceRequest& /*reque
     start.set_version(Raw(node.member));
     start.set_nonce(node.registration.nonce());
   }
+  for (const auto& [version, nonce] : state.starts) {
+    pb::LogPlaceResponse::Start& start = *answer.message.add_recent_starts();
+    start.set_version(Raw(version));
+    start.set_nonce(nonce);
+  }
   for (const ShardEntry& shard : state.shards)
     answer.message.add_last_commits(Raw(shard.last_commit));
   co_return answer;
