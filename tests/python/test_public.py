@@ -44,7 +44,8 @@ def site():
 @pytest.fixture(scope="module")
 def _running(tmp_path_factory, site):
     directory = tmp_path_factory.mktemp("cluster")
-    with upwell.local_cluster(2, directory=directory, memory="128MiB", disk="1GiB") as cluster:
+    settings = {"memory": "128MiB", "disk": "1GiB", "sources": [tmp_path_factory.getbasetemp()]}
+    with upwell.local_cluster(2, directory=directory, **settings) as cluster:
         cluster.create_group("centre/open")
         flags = "--public=centre/open", f"--cors={site}/"
         with serving(cluster.address, directory / "credentials/reader", *flags) as server:

@@ -41,6 +41,7 @@ class Address:
     asks_current: bool = False  # Whether it asks for the address that is good now, and no data.
     life: int = 0  # Of the cluster. Two lives may use the same versions.
     view: str | None = None  # "cube" or "best", for a group's cycles and members as one dataset.
+    is_public: bool = False  # Whether it was asked for without a token. Its text does not say.
 
     @classmethod
     def parse(cls, raw_path: str) -> "Address | None":
@@ -62,6 +63,15 @@ class Address:
             int(found["life"] or "0", 16),
             found["view"],
         )
+
+    @property
+    def withholds(self) -> bool:
+        """Whether it must keep from its caller what a token would get. A view has no such steps."""
+        return self.is_public and not self.view
+
+    @property
+    def hides_unpublished(self) -> bool:
+        return self.published or self.withholds
 
     @property
     def dataset(self) -> str:

@@ -9,6 +9,8 @@ from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import unquote
 
+import numpy as np
+
 from upwell import _attributes, _native
 from upwell._blocks import boxes, grown
 from upwell._files.gathering import gather
@@ -26,6 +28,8 @@ from upwell._serving.dap_types import (
     quoted,
     variable_names,
 )
+from upwell._serving.load import check_load, loaded_bytes
+from upwell._serving.public import check_has_coordinates
 from upwell._serving.recalling import with_one_listing
 from upwell._serving.versions import Shown, check_meaning, check_unchanged, note_opened, note_served
 from upwell._serving.views import PLAIN_TEXT, Query, Reply, Steps, read_cells
@@ -186,6 +190,26 @@ class _Dataset:
     def _stored(self, variable: Variable, taken: list[range]) -> list[range]:
         return self.steps.stored(variable.info, variable.whole(taken))
 
+    def check_needs_no_token(self) -> None:
+        """For a client that sends its token only once it is refused."""
+        check_has_coordinates(self.query.session, self.root)
+        is_bare = any(run.length and not run.steps for run in self.steps.runs.values())
+        if is_bare and not self.address.published:
+            raise PermissionDenied(f"{self.root.name!r} has published nothing for the public")
+
+    def _check_public(self, selection: list[_Selected], size_bytes: int) -> None:
+        if size_bytes > BLOCK_BYTES:
+            raise LimitExceeded(
+                f"without a token, one reply may have {BLOCK_BYTES >> 20} MiB; ask for less"
+            )
+        reads = ((one.variable.info, self._stored(one.variable, one.taken)) for one in selection)
+        check_load(
+            loaded_bytes(
+                info.spec.shape, info.spec.chunks, np.dtype(info.spec.dtype).itemsize, taken
+            )
+            for info, taken in reads
+        )
+
     def check(self, selection: list[_Selected]) -> int:
         """Gives the reply's size, or a little more."""
         size = sum(one.cells * one.variable.cell_bytes for one in selection)
@@ -194,6 +218,8 @@ class _Dataset:
                 f"one reply may have {MAX_REPLY_BYTES >> 30} GiB, and {MAX_CELLS} cells of a "
                 f"variable; ask for less of {self.root.name!r}"
             )
+        if self.address.is_public:
+            self._check_public(selection, size)
         try:
             for one in selection:
                 self.steps.check(one.variable.info, self._stored(one.variable, one.taken))
@@ -279,7 +305,7 @@ def _data(query: Query, name: str) -> tuple[Reply, str | None]:
     rest, start, size = _in_snapshot(query, name, dataset, selection), [], 0
     for part in rest:
         start.append(part)
-        if (size := size + len(part)) > BLOCK_BYTES:
+        if (size := size + len(part)) > BLOCK_BYTES and not is_small:
             return Reply("application/octet-stream", start, rest), None
     return Reply("application/octet-stream", start), None
 
@@ -291,6 +317,8 @@ def answer(query: Query) -> Reply:
     if request == "dods":
         return with_one_listing(query, lambda query: _data(query, name))
     dataset = _Dataset(query, name)
+    if query.address.withholds and is_netcdf(query.agent):
+        dataset.check_needs_no_token()
     dataset.check_unchanged(dataset.variables.values())
     note_opened(query, map(dataset.shown, dataset.variables.values()))
     if request == "das":

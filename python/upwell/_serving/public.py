@@ -8,6 +8,8 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 
 from upwell import _native
+from upwell._catalog import Contents
+from upwell._files.gathering import gather
 from upwell._serving.addresses import GDAL_SUFFIX, Address
 from upwell._session import Endpoint, Session
 from upwell.errors import Error, NotFound, PermissionDenied
@@ -57,9 +59,10 @@ class PublicSession(Session):
         return listing
 
     def at(self, snapshot: str) -> Session:
-        """A named snapshot may hold what has since been taken back."""
+        """Any but a server's own may hold what has since been taken back, as a moment does."""
         with contextlib.suppress(NotFound):
-            if (found := super().at(snapshot)).snapshot and not found.snapshot.info.lasting:
+            found = super().at(snapshot) if snapshot.startswith(SERVED_PREFIX) else None
+            if found and found.snapshot and not found.snapshot.info.lasting:
                 return found
         raise NotFound("there is no such public snapshot")
 
@@ -71,6 +74,16 @@ class PublicSession(Session):
     def _check(self, name: str) -> None:
         if not _is_in(self.groups, name):
             raise PermissionDenied("that name is not public")
+
+
+def check_has_coordinates(session: Session, shown: Contents) -> None:
+    """Raises if groups that are not public hold coordinates of what the public is shown."""
+    own = Session(session.endpoint, session.client, read_only=True)
+    whole = gather(own, shown.name, 1)[0]
+    assert isinstance(session, PublicSession)
+    names = (info.spec.name for info in whole.arrays.values())
+    if not all(_is_in(session.groups, n) or n.startswith(f"{shown.name}/") for n in names):
+        raise PermissionDenied(f"{shown.name!r} has coordinates in a group that is not public")
 
 
 @functools.cache

@@ -10,7 +10,7 @@ import socket
 import ssl
 import struct
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import quote
 
@@ -65,6 +65,10 @@ class Settings:
     endpoint: Endpoint
     public: tuple[str, ...] = ()  # The groups that need no token.
     origins: tuple[str, ...] = ()  # Of the web pages that may read replies.
+
+
+def _agent(request: web.BaseRequest) -> str:
+    return request.headers.get("User-Agent", "")
 
 
 def _token(request: web.BaseRequest) -> str:
@@ -124,12 +128,7 @@ def _answer(settings: Settings, token: str | None, target: Address, *details: st
 def _for_public(
     settings: Settings, request: web.BaseRequest, target: Address, *details: str
 ) -> tuple[Reply | None, dict[str, str]]:
-    reply = _answer(settings, None, target, *details)
-    if reply.rest is not None:
-        reply.rest.close()
-        raise errors.LimitExceeded(
-            f"without a token, one reply may have {dap.BLOCK_BYTES >> 20} MiB; ask for less"
-        )
+    reply = _answer(settings, None, replace(target, is_public=True), *details)
     return (reply, {}) if target.protocol == "dap" else browsers.for_caches(request, target, reply)
 
 
@@ -143,7 +142,7 @@ def _heeds_statuses(request: web.BaseRequest, status: int) -> bool:
         return True
     if "Range" in request.headers or "Sec-Fetch-Mode" in request.headers:  # As browsers send.
         return True
-    agent = request.headers.get("User-Agent", "")
+    agent = _agent(request)
     return "Accept" not in request.headers or bool(_HEEDFUL_CLIENTS.match(agent))
 
 
@@ -154,6 +153,9 @@ def _failure(
     if status >= 500:
         _log.error("%r: %s", target.path, error, exc_info=not isinstance(error, errors.Error))
     headers = headers | {"Content-Type": PLAIN_TEXT}
+    is_waiting = "Authorization" not in request.headers and is_netcdf(_agent(request))
+    if is_waiting and status in (400, 403, 404):  # It sends a URL's password only when asked to.
+        status = 401
     if status == 401:
         headers["WWW-Authenticate"] = 'Basic realm="upwell"'
     body = f"{error}\n".encode(errors="backslashreplace")
@@ -194,7 +196,7 @@ class _Server:
                 text="Datasets are at /zarr/NAME and /dap/NAME, and / lists them.\n",
                 headers=headers,
             )
-        agent = request.headers.get("User-Agent", "")
+        agent = _agent(request)
         details = constraint, agent, request.cookies.get(_COOKIE, "")
         async with contextlib.AsyncExitStack() as turns:
             try:
@@ -251,11 +253,7 @@ async def _send(
         parts = [_asked_range(request, response, *parts)]
     if rest is None:
         response.content_length = sum(map(len, parts))
-    if (
-        target.path.endswith(".dods")
-        and is_netcdf(request.headers.get("User-Agent", ""))
-        and request.keep_alive
-    ):
+    if target.path.endswith(".dods") and is_netcdf(_agent(request)) and request.keep_alive:
         # After a 200, netCDF's client takes a reply that was cut short for a whole one, and returns
         # cells that it never got. It fails only on a reset, and only after another status.
         response.set_status(203)

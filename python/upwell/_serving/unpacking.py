@@ -4,6 +4,7 @@ Every client then gets the values that xarray would, whatever it makes of packin
 """
 
 import functools
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,6 +14,20 @@ from numpy.typing import NDArray
 from upwell._files import netcdf_source, packing
 from upwell._files.outgoing import Described
 from upwell._fills import fill_of
+
+
+def is_packed(attrs: Mapping[str, Any], stored: np.dtype[Any]) -> bool:
+    is_scaled = stored.kind in "iuf" and bool(attrs.keys() & packing.FACTORS)
+    return is_scaled and packing.unpacked(attrs, np.empty(0, stored)).dtype.kind == "f"
+
+
+def unpacked(
+    attrs: Mapping[str, Any], default_fill: Any, cells: NDArray[Any], marker: float = np.nan
+) -> NDArray[Any]:
+    with np.errstate(all="ignore"):
+        missing = packing.Mask.of(attrs, default_fill, cells.dtype).apply(cells)
+    values = packing.unpacked(attrs, cells)
+    return np.where(missing | np.isnan(values), values.dtype.type(marker), values)
 
 
 @dataclass(frozen=True)
@@ -33,9 +48,7 @@ class Unpacked(Described):
 
     @functools.cached_property
     def is_packed(self) -> bool:
-        stored = super().dtype
-        is_scaled = stored.kind in "iuf" and bool(self._packed.keys() & packing.FACTORS)
-        return is_scaled and packing.unpacked(self._packed, np.empty(0, stored)).dtype.kind == "f"
+        return is_packed(self._packed, super().dtype)
 
     @property
     def _gains_marker(self) -> bool:
@@ -63,7 +76,4 @@ class Unpacked(Described):
             return np.where(np.isnan(cells), cells.dtype.type(self.marker), cells)
         if not self.is_packed:
             return cells
-        with np.errstate(all="ignore"):
-            missing = packing.Mask.of(self._packed, self.default_fill, cells.dtype).apply(cells)
-        values = packing.unpacked(self._packed, cells)
-        return np.where(missing | np.isnan(values), values.dtype.type(self.marker), values)
+        return unpacked(self._packed, self.default_fill, cells, self.marker)

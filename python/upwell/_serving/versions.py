@@ -33,6 +33,10 @@ def _covers(runs: Iterable[_native.Range], steps: range) -> bool:
     return sum(count_in(steps, range(run.start, run.stop)) for run in runs) == len(steps)
 
 
+def _published_end(info: _native.ArrayInfo) -> int:
+    return info.published[-1].stop if info.published else 0
+
+
 @dataclass(frozen=True)
 class Shown:
     """An array as an address of the present shows it."""
@@ -47,14 +51,28 @@ class Shown:
         shape = replace(self.steps, first=0).shape(self.info)
         return shape[self.info.order_dim] if shape else 1
 
+    @property
+    def follows_steps(self) -> bool:
+        return self.steps.axis(self.info) == self.info.order_dim
+
+    def _check_none_is_to_come(self, steps: range) -> None:
+        """Its write would end the address for everybody, which the public may not bring about."""
+        info = self.info
+        if info.spec.scalar or info.id in self.steps.labels:  # Such as a grid mapping, or times.
+            return
+        end = _published_end(info)
+        runs: Sequence[_native.Range | range] = [steps] if self.follows_steps else info.unwritten
+        if any(count_in(steps, range(max(run.start, end), max(run.stop, end))) for run in runs):
+            raise OutOfRange(f"{info.spec.name!r} has yet to write and publish some of those steps")
+
     def settled(self) -> list[range]:
         """The steps that a model is not expected to write. They count as served from an opening
         on, so that no client gets one variable from before an overwrite and one from after it."""
         info, stop = self.info, self.length
-        if self.address.published and info.id in self.steps.labels:
+        if self.address.hides_unpublished and info.id in self.steps.labels:
             return [range(stop)]
-        if info.published:
-            stop = min(stop, info.published[-1].stop)
+        if info.published or (self.address.withholds and self.follows_steps):
+            stop = min(stop, _published_end(info))
         runs, start = [], 0
         for gap in sorted([*info.unwritten, *info.withdrawn], key=lambda run: run.start):
             runs.append(range(start, min(gap.start, stop)))
@@ -69,10 +87,12 @@ class Shown:
         if not all(taken):
             return []
         info, steps = self.info, taken[self.info.order_dim] if taken else range(1)
-        if self.address.published:
-            # A chunk of labels reaches past the shape, where no client looks.
+        if self.address.hides_unpublished:
+            # A chunk may reach past the shape, where no client looks.
             steps = range(steps.start, min(steps.stop, self.length), steps.step)
-            is_its_own = not info.late and self.steps.axis(info) == info.order_dim
+            if self.address.withholds:
+                self._check_none_is_to_come(steps)
+            is_its_own = not info.late and self.follows_steps
             if is_its_own and self.address.snapshot is None and not _covers(info.published, steps):
                 raise OutOfRange(f"{info.spec.name!r} has not published some of those steps")
         return [range(steps[0], steps[-1] + 1)] if steps else []
@@ -117,7 +137,7 @@ def address_now(query: Query, kind: Address, found: Contents) -> Address:
         return now
     served = [_served(now, info) for info in _arrays(query, now, found)]
     ends = [one.changed_at for one in served]
-    if now.published:  # The next write would end an address from before a withdrawal.
+    if now.hides_unpublished:  # The next write would end an address from before a withdrawal.
         ends += [one.former_until for one in served]
     return replace(now, at=max(now.at, *ends, 0))
 
@@ -155,6 +175,19 @@ def check_unchanged(query: Query, found: Contents, info: _native.ArrayInfo) -> N
             found,
             f"cells of {info.spec.name!r} have changed, and an address never shows two versions",
         )
+
+
+def without_unpublished(query: Query, found: Contents, shown: Shown, steps: range) -> range:
+    """Those of a chunk's steps whose cells the public gets. The rest lie past its shape, and go as
+    fill. Raises if a client may know a shape that had them."""
+    info, stop = shown.info, shown.steps.end
+    if shown.follows_steps:
+        stop = max([stop, *(run.stop for run in info.published if run.start <= stop)])
+    rest = range(min(stop, steps.stop), steps.stop)
+    was_shown = any(count_in(rest, range(run.start, run.stop)) for run in info.withdrawn)
+    if was_shown and _served(query.address, info).former_until > query.address.at:
+        raise _ended(query, found, f"steps of {info.spec.name!r} have been withdrawn")
+    return range(steps.start, rest.start)
 
 
 def current(query: Query) -> Reply:

@@ -10,12 +10,12 @@ from numpy.typing import NDArray
 from upwell import _native
 from upwell._catalog import Contents
 from upwell._files.gathering import dated
-from upwell._runs import only_dim, runs_along
+from upwell._runs import ShownRun, only_dim, runs_along, shown_runs
 from upwell._serving.addresses import Address
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._steps import blank, stale_steps
-from upwell.errors import Dropped, OutOfRange
+from upwell.errors import Dropped, OutOfRange, PermissionDenied
 
 PLAIN_TEXT = "text/plain; charset=utf-8"
 MAX_RECALLED = 1024  # Listings of one caller. Further ones are not kept.
@@ -60,6 +60,15 @@ class Reply:
     cookie: str = ""
 
 
+def _withheld_dim(group: Contents) -> str | None:
+    """For the public, to which a group without steps, as of masks or stations, shows whole."""
+    runs = shown_runs(group, published=True, has_statics=True)[""]
+    dims = sorted(dim for dim, run in runs.items() if sum(map(len, run.steps)) < run.length)
+    if len(dims) > 1:
+        raise PermissionDenied(f"{group.name!r} has unpublished steps along each of {dims}")
+    return dims[0] if dims else group.steps_dim()
+
+
 @dataclass(frozen=True)
 class Steps:
     """The steps of a group that an address shows. They keep their indices, or a client that had
@@ -70,25 +79,28 @@ class Steps:
     labels: frozenset[int] = frozenset()  # Arrays that have no gaps, since clients load them.
     first: int = 0  # The step that is shown as step zero.
     first_kept: int = 0  # Of the newest run of steps that are published and not dropped.
+    runs: dict[str, ShownRun] = field(default_factory=dict)  # Its own, as `shown_steps` takes it.
 
     @classmethod
     def of(cls, group: Contents, address: Address) -> "Steps":
         """Goes by the arrays directly in `group`."""
         own = replace(group, groups={})
-        dim = only_dim(own, published=address.published)
+        if address.withholds and not address.published:
+            dim = _withheld_dim(own)
+        else:
+            dim = only_dim(own, published=address.published)
         run = runs_along(own, dim).get("") if dim else None
-        return cls._of_run(own, run, address) if run and run.has_steps else cls()
+        return cls._of_run(run, address) if run and run.has_steps else cls()
 
     @classmethod
     def in_tree(cls, top: Contents, address: Address) -> dict[str, "Steps"]:
         """For each group, by its relative path. Groups that share a run show the same steps, or
         they would not open as a tree."""
         found = {path: cls.of(group, address) for path, group in top.walk()}
-        groups = {group.name: group for _, group in top.walk()}
         for dim in sorted({steps.dim for steps in found.values() if steps.dim}):
             runs = runs_along(top, dim)
             judged = {run.name: run for path, run in runs.items() if found[path].dim == dim}
-            shared = {name: cls._of_run(groups[name], run, address) for name, run in judged.items()}
+            shared = {name: cls._of_run(run, address) for name, run in judged.items()}
             for path, run in runs.items():
                 # Its own dimension and labels decide the chunks, which every client must agree on.
                 if (whole := shared.get(run.name)) and (own := found[path]).dim in (dim, None):
@@ -96,19 +108,17 @@ class Steps:
         return found
 
     @classmethod
-    def _of_run(cls, holder: Contents, steps: _native.GroupSteps, address: Address) -> "Steps":
-        if address.published:
-            shown = [range(run.start, run.stop) for run in steps.published]
-        else:
-            edges = [0, *(at for run in steps.withdrawn for at in (run.start, run.stop))]
-            shown = [*filter(None, map(range, edges[::2], [*edges[1::2], steps.length]))]
-        labels = frozenset(_native.labels_of(holder.listing(), steps.dim))
-        first_kept = max((run.start for run in steps.readable), default=0)
-        return cls(steps.dim, tuple(shown), labels, address.first or 0, first_kept)
+    def _of_run(cls, steps: _native.GroupSteps, address: Address) -> "Steps":
+        run = ShownRun.of(steps, published=address.hides_unpublished)
+        first_kept = max((span.start for span in steps.readable), default=0)
+        return cls(run.dim, run.steps, run.labels, address.first or 0, first_kept, {run.dim: run})
+
+    @property
+    def end(self) -> int:
+        return self.shown[-1].stop if self.shown else 0
 
     def shape(self, info: _native.ArrayInfo) -> tuple[int, ...]:
-        end = self.shown[-1].stop if self.shown else 0
-        lengths = zip(dims_of(info.spec), shape_of(info.spec), strict=True)
+        end, lengths = self.end, zip(dims_of(info.spec), shape_of(info.spec), strict=True)
         return tuple(max(0, min(n, end) - self.first) if d == self.dim else n for d, n in lengths)
 
     def stored(self, info: _native.ArrayInfo, taken: list[range]) -> list[range]:

@@ -30,7 +30,14 @@ from upwell._fills import fill_of
 from upwell._serving.callers import shared_handle
 from upwell._serving.recalling import with_one_listing
 from upwell._serving.unpacking import Unpacked
-from upwell._serving.versions import Shown, check_meaning, check_unchanged, note_opened, note_served
+from upwell._serving.versions import (
+    Shown,
+    check_meaning,
+    check_unchanged,
+    note_opened,
+    note_served,
+    without_unpublished,
+)
 from upwell._serving.views import Query, Reply, Steps, fetch_dated, read_cells
 from upwell._spec import shape_of
 from upwell._steps import blank, stale_steps
@@ -187,7 +194,8 @@ def _steps_beside(query: Query, array: Contents) -> Steps:
     """An array shows the steps of its group, as it does in that group's metadata. Raises if the
     address does not name that array."""
     check_meaning(query, array)
-    if not (query.address.published or any(info.withdrawn for info in array.arrays.values())):
+    has_restarted = any(info.withdrawn for info in array.arrays.values())
+    if not (query.address.hides_unpublished or has_restarted):
         return Steps()
     if parent := array.name.rpartition("/")[0]:
         try:
@@ -268,19 +276,25 @@ def _within(position: list[int], chunks: list[int], ends: Sequence[int]) -> list
     return [range(at * length, min((at + 1) * length, end)) for at, length, end in spans]
 
 
-def _shown_chunk(query: Query, node: Contents, own: Steps, position: list[int]) -> list[range]:
-    """The steps that a client gets with the chunk. Raises unless the array's group shows it, or a
-    tree above does: the request does not say which of them its client has opened."""
+def _shown_chunk(
+    query: Query, node: Contents, own: Steps, position: list[int]
+) -> tuple[list[range], list[range]]:
+    """The indices to read, and the steps that a client gets by that. Raises unless the array's
+    group shows the chunk, or a tree above does: no request says which its client opened."""
     (info,) = node.arrays.values()
     chunks = _chunks(query, info, own)
 
-    def check(steps: Steps) -> list[range]:
+    def check(steps: Steps) -> tuple[list[range], list[range]]:
         shape = steps.shape(info)
         if len(position) != len(shape) or not all(shown := _within(position, chunks, shape)):
             raise OutOfRange(f"{node.name!r} has the shape {shape}, and so no chunk {position}")
         steps.check(info, shown)
+        # A client that knew a longer shape must not get fill for steps that were then withdrawn.
         taken = _within(position, chunks, shape_of(info.spec))
-        return Shown(query.address, info, steps).asked(taken)
+        array = Shown(query.address, info, steps)
+        if query.address.withholds and (axis := steps.axis(info)) is not None:
+            taken[axis] = without_unpublished(query, node, array, taken[axis])
+        return taken, array.asked(taken)
 
     try:
         return check(own)
@@ -314,9 +328,7 @@ def _chunk(query: Query) -> tuple[Any, str]:
     shape, chunks = shape_of(info.spec), _chunks(query, info, own)
     position = [*map(int, re.findall(_NUMBER, key))]
     position = [] if not shape and position == [0] else position  # A scalar, in version 2.
-    asked = _shown_chunk(query, node, own, position)
-    # A client that knew a longer shape must not get fill for the steps that were then withdrawn.
-    taken = _within(position, chunks, shape)
+    taken, asked = _shown_chunk(query, node, own, position)
     check_unchanged(query, node, info)
     if note_served(query, [(info, asked)]):
         node = query.listed(Contents.fetch, node.name, 0)

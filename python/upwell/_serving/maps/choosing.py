@@ -1,17 +1,19 @@
-"""Selects from a dataset by the words of a query, and bounds what that may cost."""
+"""Selects from a dataset by the words of a query."""
 
-import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Sequence
+from decimal import Decimal, InvalidOperation
 from typing import Any
 from urllib.parse import parse_qsl
 
 import numpy as np
+import pandas as pd
 import xarray as xr
 
-from upwell.errors import InvalidArgument, LimitExceeded, OutOfRange
+from upwell._serving.maps.fields import Fields, holds_dates
+from upwell._serving.maps.periods import period
+from upwell.errors import InvalidArgument, OutOfRange
 
 MAX_PARAMETERS = 32
-MAX_LOADED_BYTES = 4 << 30  # Of the chunks that one request touches.
 
 
 def parameters(constraint: str) -> dict[str, str]:
@@ -21,60 +23,59 @@ def parameters(constraint: str) -> dict[str, str]:
     return found
 
 
-def holds_dates(index: Any) -> bool:
-    return index.dtype.kind == "M" or isinstance(index, xr.CFTimeIndex)
+def _in_period(index: Any, text: str) -> Any:
+    date: Any = index.date_type if isinstance(index, xr.CFTimeIndex) else pd.Timestamp
+    first, slash, last = text.partition("/")
+    fits = np.ones(len(index), bool)
+    if not slash or first not in ("", ".."):
+        fits &= index >= period(first, date)[0]
+    if not slash or last not in ("", ".."):
+        fits &= index < period(last if slash else first, date)[1]
+    return fits
 
 
-def numbers(dataset: xr.Dataset, name: str) -> xr.DataArray:
-    if name not in dataset.data_vars or dataset[name].dtype.kind not in "biuf":
-        raise InvalidArgument(f"{name!r} is no variable of numbers; there are {[*dataset]}")
-    return dataset[name]
+def _integer(text: str) -> int:
+    """By way of a float, a large one would become its neighbour."""
+    if (number := Decimal(text)).copy_abs() >= 2**64 or number != int(number):
+        raise ValueError(f"{text!r} is no integer")
+    return int(number)
 
 
-def _places(index: Any, text: str) -> Any:
+def _places(dataset: xr.Dataset, dim: str, text: str) -> Any:
+    if (index := dataset.indexes.get(dim)) is None:
+        return np.array([_integer(text)], np.int64)
     if holds_dates(index):
-        first, slash, last = (part.removesuffix("Z") for part in text.partition("/"))
-        ends = [
-            None if slash and end in ("", "..") else end
-            for end in (first, last if slash else first)
-        ]
-        order = np.argsort(index)
-        return np.sort(order[index[order].slice_indexer(*ends)])
+        return np.flatnonzero(_in_period(index, text))
     if index.dtype.kind in "fiu":
-        return np.flatnonzero(np.asarray(index) == float(text))
+        number = float(text) if index.dtype.kind == "f" else _integer(text)
+        return np.flatnonzero(np.asarray(index) == number)
     return np.flatnonzero((index if index.dtype.kind == "m" else index.astype(str)) == text)
 
 
-def chosen(data: Any, asked: dict[str, str], place_dims: Collection[str]) -> dict[str, Any]:
-    """Indices by dimension. Each parameter names a dimension and one of its labels, or its index if
-    it has none. Dates may be a period, and `datetime` stands for the last dimension with dates."""
-    free = [dim for dim in data.dims if dim not in place_dims]
-    dated = [dim for dim in free if dim in data.indexes and holds_dates(data.indexes[dim])]
-    found = {}
+def chosen(
+    fields: Fields, names: Sequence[str], asked: dict[str, str], place_dims: Collection[str]
+) -> dict[str, Any]:
+    """Indices along each other dimension of the variables. Each parameter names a dimension and one
+    of its labels, or its index if it has none. Dates may be a period, and `datetime` stands for the
+    dimension of the times."""
+    free = [dim for dim in fields.dims_of(*names) if dim not in place_dims]
+    found = {dim: fields.indices(names, dim) for dim in free}
+    if empty := [dim for dim, indices in found.items() if not len(indices)]:
+        raise OutOfRange(f"{empty[0]!r} has no step to show: all are unpublished or dropped")
     for key, text in asked.items():
-        if (dim := dated[-1] if key == "datetime" and dated else key) not in free:
+        if (dim := (key == "datetime" and fields.time_dim(free)) or key) not in free:
             raise InvalidArgument(
                 f"{key!r} is neither a parameter nor one of the dimensions {free}"
             )
+        if dim != key and dim in asked:
+            raise InvalidArgument(f"{dim!r} is given twice, once as datetime=")
         try:
-            found[dim] = _places(data.get_index(dim), text)
-        except (KeyError, TypeError, ValueError, OverflowError):
-            raise InvalidArgument(f"{text!r} is no label of {dim!r}") from None
+            places = _places(fields.dataset, dim, text)
+        except (KeyError, TypeError, ValueError, OverflowError, InvalidOperation):
+            example = ", as 2027-01-06T12:00Z would be" * (dim in fields.dated_dims)
+            raise InvalidArgument(f"{text!r} is no label of {dim!r}{example}") from None
+        along = [fields.shows(name, dim, places) for name in names if dim in fields.dims_of(name)]
+        found[dim] = places[np.any(along, axis=0)]
         if not len(found[dim]):
             raise OutOfRange(f"{dim!r} has nothing at {text!r}")
     return found
-
-
-def check_load(arrays: Iterable[xr.DataArray], places: dict[str, Any]) -> None:
-    """A node loads a whole chunk to give one cell. `places` has the indices that are read."""
-    size_bytes = 0
-    for array in arrays:
-        chunks, lengths = array.encoding["preferred_chunks"], dict(array.sizes)
-        for dim, at in places.items():
-            lengths[dim] = min(lengths[dim], chunks[dim] * len(np.unique(at // chunks[dim])))
-        size_bytes += math.prod(lengths.values()) * array.dtype.itemsize
-    if size_bytes > MAX_LOADED_BYTES:
-        raise LimitExceeded(
-            f"those cells lie in {size_bytes >> 20} MiB of chunks, and one request may touch "
-            f"{MAX_LOADED_BYTES >> 20}; ask for fewer times, members or variables, or zoom in"
-        )

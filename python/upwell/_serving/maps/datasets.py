@@ -1,77 +1,58 @@
-"""Opens what an address names in xarray, and opens it again only if the cluster has changed."""
+"""Gives each series or tile one version of the dataset that its address names.
+
+While the log rests, all requests share one opening of the present, and each proves afterwards that
+the log has not moved. A request that a commit overtakes is answered again from a snapshot.
+"""
 
 import contextlib
 import functools
-import hashlib
 import itertools
 import threading
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field, replace
-from typing import Any
-
-import numpy as np
-import xarray as xr
 
 from upwell import _native
 from upwell._catalog import Contents
 from upwell._files.gathering import gather
-from upwell._group import Group
 from upwell._serving.addresses import Address
-from upwell._serving.maps import locating
+from upwell._serving.maps.fields import Fields
+from upwell._serving.maps.grids import Grids
 from upwell._serving.versions import check_meaning
-from upwell._serving.views import Query, Steps
+from upwell._serving.views import Query, Reply
 from upwell._session import Session
-from upwell._steps import steps_in
 from upwell._views.parts import declares_members
-from upwell._xarray.backend import dataset_of
-from upwell.errors import NotFound
+from upwell.errors import Error, NotFound, TimedOut, Unavailable
+
+Answer = Callable[[Fields, Grids], Reply]
 
 MAX_OPEN_DATASETS = 16
-MAX_KEPT_GRIDS = 4
 
 _ticks = itertools.count()  # Orders requests and openings.
 
 
-@dataclass(frozen=True)
-class _Grid:
-    digest: bytes
-    lon: xr.Variable = field(compare=False)
-    lat: xr.Variable = field(compare=False)
-
-
-@functools.lru_cache(MAX_KEPT_GRIDS)
-def _finder(grid: _Grid) -> locating.Finder:
-    return locating.finder(grid.lon, grid.lat)
-
-
 @dataclass
-class Opened:
-    dataset: xr.Dataset
-    _grids: dict[tuple[str, str], _Grid] = field(default_factory=dict)
+class _Opening:
+    session: Session
+    version: object  # Of the cluster, before the opening.
+    array: str  # Any that the caller may list, since a listing of one has the version.
+    began: int = 0
+    users: int = 0  # The last of them releases a temporary snapshot.
+    opened: tuple[Fields, Grids] | None = None
 
-    def place_names(self, variable: str) -> tuple[str, str]:
-        lon, lat = (
-            locating.coordinate(self.dataset, variable, k) for k in ("longitude", "latitude")
+    def is_current(self) -> bool:
+        is_frozen = self.session.snapshot is not None
+        return is_frozen or bool(
+            self.version and self.version == _version(self.session, self.array)
         )
-        return lon, lat
-
-    def finder(self, variable: str) -> locating.Finder:
-        if (names := self.place_names(variable)) not in self._grids:
-            lon, lat = (self.dataset.variables[name] for name in names)
-            locating.check_size(lon, lat)
-            lon, lat = lon.compute(), lat.compute()
-            digest = hashlib.sha256(repr([(v.dims, v.shape, v.dtype) for v in (lon, lat)]).encode())
-            digest.update(lon.values.tobytes() + lat.values.tobytes())
-            self._grids[names] = _Grid(digest.digest(), lon, lat)
-        return _finder(self._grids[names])
 
 
 @dataclass
 class _Slot:
-    lock: threading.Lock = field(default_factory=threading.Lock)
-    opened: Opened | None = None
-    began: int = -1
-    array: str = ""  # Any that the caller may list, since a listing of one has the version.
-    version: object = None  # Of the cluster, before the opening.
+    lock: threading.Lock = field(default_factory=threading.Lock)  # Held during an opening.
+    counting: threading.Lock = field(default_factory=threading.Lock)  # For the users of `frozen`.
+    usual: _Opening | None = None
+    frozen: _Opening | None = None
+    is_busy: bool = False  # Whether a commit overtook the last request, and so may the next.
 
 
 @functools.lru_cache(MAX_OPEN_DATASETS)
@@ -79,22 +60,26 @@ def _slot(session: Session, address: Address) -> _Slot:
     return _Slot()
 
 
-def _open(session: Session, address: Address, group: Contents) -> xr.Dataset:
-    usual = "best" if _native.declarations_in(group.attributes).cycles else None
-    if view := address.view or usual or ("cube" if declares_members(group) else None):
-        handle: Any = Group(session, group.ref)
-        return xr.open_dataset(handle, engine="upwell", view=view, cache=False)
-    root = replace(gather(session, group.name, 1)[0], groups={})
-    steps, taken = Steps.of(root, address), {}
-    if steps.dim:
-        taken[steps.dim] = np.array([step for run in steps.shown for step in run], np.int64)
-    for info in (info for info in root.arrays.values() if info.dropped):
-        shown = taken.get(dim := info.spec.order, np.arange(info.spec.shape[info.order_dim]))
-        taken[dim] = np.setdiff1d(shown, steps_in(info.dropped))
-    dataset = dataset_of(session, root, taken)
-    return dataset.assign_coords(
-        {d: dataset[d].values for d in dataset.dims if d in dataset.coords}
-    )
+def _usual_view(session: Session, group: Contents, names: Collection[str]) -> str | None:
+    """A run whose members are nests has variables of its own, which its cube would hide."""
+    if _native.declarations_in(group.attributes).cycles:
+        return "best"
+    if not declares_members(group):
+        return None
+    own = replace(Contents.fetch(session, group.ref, 1), groups={})
+    if names:
+        return None if own.arrays.keys() & names else "cube"
+    dim = own.steps_dim() or "time"
+    return None if dim in own.sizes() and own.along(dim).keys() - own.labels(dim) else "cube"
+
+
+def _open(session: Session, address: Address) -> tuple[Fields, Grids]:
+    group = Contents.fetch(session, address.path, levels=0)
+    if address.view:
+        fields = Fields.of_view(session, group, address.view)
+    else:
+        fields = Fields.of_group(session, group, address)
+    return fields, Grids(fields)
 
 
 def _any_array(session: Session, name: str) -> str:
@@ -110,20 +95,71 @@ def _version(session: Session, array: str) -> object:
     return next(((listing.life, info.writes.as_of) for info in listing.arrays if info.writes), None)
 
 
-def opened(query: Query, name: str) -> Opened:
-    """As fresh as an opening that begins now. A forecast is shown as its best series."""
+def _at_rest(session: Session, address: Address, slot: _Slot, answer: Answer) -> Reply | None:
+    """None if the log has moved meanwhile."""
+    own = None
+    try:
+        with slot.lock:
+            if not ((own := slot.usual) and own.is_current()):
+                array = "" if session.snapshot else _any_array(session, address.path)
+                slot.usual = own = _Opening(session, _version(session, array), array)
+            opened = own.opened = own.opened or _open(session, address)
+        reply = answer(*opened)
+    except (Unavailable, TimedOut):
+        raise
+    except (Error, ValueError, IndexError):
+        if own is None or own.is_current():
+            raise
+        return None
+    return reply if own.is_current() else None
+
+
+def _freeze(live: Session, name: str) -> Session:
+    root, top = gather(live, name, 1)
+    return live.frozen(root.id, "", None) if root.lone else live.frozen(0, top, None)
+
+
+@contextlib.contextmanager
+def _frozen(
+    live: Session, address: Address, slot: _Slot, arrived: int
+) -> Iterator[tuple[Fields, Grids]]:
+    """Requests share a snapshot that was taken after they had arrived."""
+    with contextlib.ExitStack() as stack:
+        with slot.lock:
+            with slot.counting:
+                if own := slot.frozen if slot.frozen and slot.frozen.began > arrived else None:
+                    own.users += 1
+            if own is None:
+                began, array = next(_ticks), _any_array(live, address.path)
+                session = _freeze(live, address.path)
+                slot.frozen = own = _Opening(session, _version(live, array), array, began, users=1)
+            stack.callback(_leave, live, slot, own)
+            opened = own.opened = own.opened or _open(own.session, address)
+        yield opened
+
+
+def _leave(live: Session, slot: _Slot, own: _Opening) -> None:
+    with slot.counting:
+        own.users -= 1
+        if own.users:
+            return
+        if slot.frozen is own:
+            slot.frozen = None
+    with contextlib.suppress(Error):  # The snapshot then ends for want of renewal.
+        slot.is_busy = own.version != _version(live, own.array)
+        own.session.leave()
+
+
+def answered(query: Query, name: str, names: Collection[str], answer: Answer) -> Reply:
+    """As fresh as an opening that begins now. `names` are the variables that are asked for."""
     session, arrived = query.session, next(_ticks)
     group = Contents.fetch(session, name, levels=0)  # So the nodes judge every request.
     if session.snapshot:
         check_meaning(query, group)
-    slot = _slot(session, address := replace(query.address, protocol="", path=name, at=0, life=0))
-    with slot.lock:
-        if slot.opened and (session.snapshot or slot.began > arrived):
-            return slot.opened
-        began = next(_ticks)
-        if not (slot.opened and slot.version and slot.version == _version(session, slot.array)):
-            slot.opened, slot.array = None, _any_array(session, name)
-            slot.version = _version(session, slot.array)
-            slot.opened = Opened(_open(session, address, Contents.fetch(session, name, levels=0)))
-        slot.began = began
-        return slot.opened
+    view = query.address.view or _usual_view(session, group, names)
+    address = replace(query.address, protocol="", path=name, at=0, life=0, view=view)
+    slot = _slot(session, address)
+    if not slot.is_busy and (reply := _at_rest(session, address, slot, answer)):
+        return reply
+    with _frozen(session, address, slot, arrived) as opened:
+        return answer(*opened)

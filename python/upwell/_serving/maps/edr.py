@@ -1,22 +1,30 @@
 """Answers the position query of OGC's Environmental Data Retrieval, as CoverageJSON or CSV."""
 
 import contextlib
+import csv
+import functools
 import json
 import math
 import re
+from dataclasses import dataclass
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 import pandas as pd
 import xarray as xr
 
+from upwell._serving.load import check_load
 from upwell._serving.maps import choosing, datasets
+from upwell._serving.maps.fields import At, Fields
+from upwell._serving.maps.grids import Grids
 from upwell._serving.views import Query, Reply
 from upwell.errors import InvalidArgument, LimitExceeded, OutOfRange
 
 MAX_VALUES = 200_000
 _NUMBER = r"([-+]?(?:\d+(?:\.\d*)?|\.\d+)(?:e[-+]?\d{1,2})?)"
 _POINT = re.compile(rf"POINT ?\( ?{_NUMBER} +{_NUMBER} ?\)", re.IGNORECASE)
+_FORMULA = re.compile(r"\s*[-+=@]|[\t\r']")
 _CRS = {"type": "GeographicCRS", "id": "http://www.opengis.net/def/crs/OGC/1.3/CRS84"}
 
 
@@ -39,109 +47,162 @@ def _parameter(array: xr.DataArray) -> dict[str, Any]:
     return {"type": "Parameter", "observedProperty": label} | unit
 
 
-def _mapped(opened: datasets.Opened) -> list[str]:
-    found = []
-    for name, array in opened.dataset.items():
-        with contextlib.suppress(InvalidArgument):
-            if array.dtype.kind in "biuf" and name not in opened.place_names(str(name)):
-                found.append(str(name))
+def _mapped(fields: Fields, grids: Grids) -> list[str]:
+    """Without those that only describe a grid, as its bounds and a mesh's connectivity do."""
+    found, described = [], fields.dataset.variables.values()
+    of_grid = {
+        str(name)
+        for own in described
+        for key, name in own.attrs.items()
+        if key == "bounds" or key.endswith("_connectivity")
+    }
+    for name, array in fields.dataset.items():
+        is_of_grid = name in of_grid or str(array.attrs.get("cf_role")).endswith("_connectivity")
+        if array.dtype.kind in "biuf" and not is_of_grid:
+            with contextlib.suppress(InvalidArgument):
+                if name not in ((grid := grids.of(str(name))).lon, grid.lat):
+                    found.append(str(name))
     return found
 
 
-def _describe(opened: datasets.Opened, name: str) -> dict[str, Any]:
-    dataset, names = opened.dataset, _mapped(opened)
-    places = {dim for n in names for own in opened.place_names(n) for dim in dataset[own].dims}
-    dims = {dim: n for own in names for dim, n in dataset[own].sizes.items() if dim not in places}
-    if sum(dims.values()) > MAX_VALUES:
+def _labels(fields: Fields, dim: str, indices: Any) -> list[Any]:
+    own = fields.dataset.variables.get(dim)
+    return _plain(indices if own is None else own.values[indices])
+
+
+def _describe(fields: Fields, grids: Grids, name: str) -> Reply:
+    names = _mapped(fields, grids)
+    places = {dim for own in names for dim in grids.of(own).dims}
+    dims = {dim: fields.indices(names, dim) for dim in fields.dims_of(*names) if dim not in places}
+    if sum(map(len, dims.values())) > MAX_VALUES:
         raise LimitExceeded(f"{name!r} has more than {MAX_VALUES} labels; read them as Zarr")
-    return {
+    description = {
         "id": name,
-        "parameter_names": {own: _parameter(dataset[own]) for own in names},
-        "dimensions": {dim: _plain(dataset[dim].values) for dim in dims},
+        "parameter_names": {own: _parameter(fields.dataset[own]) for own in names},
+        "dimensions": {dim: _labels(fields, dim, indices) for dim, indices in dims.items()},
         "output_formats": ["json", "csv"],
     }
+    return Reply("application/json", [json.dumps(description).encode()])
 
 
-def _coverage(point: xr.Dataset, lon: Any, lat: Any) -> dict[str, Any]:
-    dated = [dim for dim, index in point.indexes.items() if choosing.holds_dates(index)][-1:]
-    names = {
-        dim: "t" if dim in dated else f"{dim}_" if dim in [*"xyt"] else dim for dim in point.dims
-    }
-    axes = {"x": lon, "y": lat} | {name: point[dim].values for dim, name in names.items()}
+@dataclass(frozen=True)
+class _Series:
+    """All of its values are as JSON holds them."""
+
+    lon: Any
+    lat: Any
+    labels: dict[str, list[Any]]
+    variables: dict[str, xr.Variable]
+
+
+def _shown_part(fields: Fields, name: str, at: At) -> dict[str, Any]:
+    """Which of those indices the variable shows. Another may have kept steps that it has not."""
+    return {dim: fields.shows(name, dim, at[dim]) for dim in fields.dims_of(name) if dim in at}
+
+
+def _series(
+    fields: Fields, grids: Grids, names: list[str], place: re.Match[str], asked: dict[str, str]
+) -> _Series:
+    for name in names:
+        fields.numbers(name)
+    if len(distinct := {*map(grids.of, names)}) != 1:
+        raise InvalidArgument(
+            "name variables that share latitudes and longitudes in parameter-name="
+        )
+    at = choosing.chosen(fields, names, asked, (grid := distinct.pop()).dims)
+    if len(names) * math.prod(map(len, at.values())) > MAX_VALUES:
+        raise LimitExceeded(f"one series may have {MAX_VALUES} values; ask for part with datetime=")
+    at = {dim: np.asarray(indices) for dim, indices in at.items()}
+    found, is_inside = grids.finder(grid, at)(np.array(float(place[1])), np.array(float(place[2])))
+    if not is_inside:
+        raise OutOfRange(f"{place[0]} lies outside the grid")
+    cell = {dim: int(index) for dim, index in found.items()}
+    parts = {name: _shown_part(fields, name, at) for name in names}
+    reads = {n: {d: at[d][own] for d, own in part.items()} | cell for n, part in parts.items()}
+    copies = dict.fromkeys((grid.lon, grid.lat), at | cell)
+    check_load(fields.loaded_bytes(name, taken) for name, taken in (copies | reads).items())
+    lon, lat = (_plain(own)[0] for own in grids.place_of(grid, at | cell))
+    variables = {}
+    for name, part in parts.items():
+        cells, values = fields.read(name, reads[name]), np.full([*map(len, part.values())], None)
+        values[(*np.ix_(*part.values()), ...)] = np.array(_plain(cells), object).reshape(
+            cells.shape
+        )
+        variables[name] = xr.Variable([*part], values, fastpath=True)
+    labels = {dim: _labels(fields, dim, indices) for dim, indices in at.items()}
+    return _Series(lon, lat, labels, variables)
+
+
+def _coverage(fields: Fields, series: _Series) -> Reply:
+    time, dataset = fields.time_dim(series.labels), fields.dataset
+    names = {d: "t" if d == time else f"{d}_" if d in [*"xyt"] else d for d in series.labels}
+    axes = {"x": [series.lon], "y": [series.lat]} | {n: series.labels[d] for d, n in names.items()}
     systems: list[Any] = [{"coordinates": ["x", "y"], "system": _CRS}]
-    for dim in dated:
-        calendar = getattr(point.indexes[dim], "calendar", "Gregorian")
+    for dim in (dim for dim in names if dim in fields.dated_dims):
+        calendar = getattr(dataset.indexes[dim], "calendar", "Gregorian")
         systems.append(
-            {"coordinates": ["t"], "system": {"type": "TemporalRS", "calendar": calendar}}
+            {"coordinates": [names[dim]], "system": {"type": "TemporalRS", "calendar": calendar}}
         )
     kinds: dict[Any, Any] = {(): {"domainType": "Point"}, ("t",): {"domainType": "PointSeries"}}
-    return {
+    coverage = {
         "type": "Coverage",
         "domain": {
             "type": "Domain",
             **kinds.get((*names.values(),), {}),
-            "axes": {name: {"values": _plain(values)} for name, values in axes.items()},
+            "axes": {name: {"values": values} for name, values in axes.items()},
             "referencing": systems,
         },
-        "parameters": {name: _parameter(array) for name, array in point.items()},
+        "parameters": {name: _parameter(dataset[name]) for name in series.variables},
         "ranges": {
             name: {
                 "type": "NdArray",
-                "dataType": "float" if array.dtype.kind == "f" else "integer",
-                "axisNames": [names[dim] for dim in array.dims],
-                "shape": array.shape,
-                "values": _plain(array.values),
+                "dataType": "float" if dataset[name].dtype.kind == "f" else "integer",
+                "axisNames": [names[str(dim)] for dim in own.dims],
+                "shape": own.shape,
+                "values": own.values.ravel().tolist(),
             }
-            for name, array in point.items()
+            for name, own in series.variables.items()
         },
     }
+    return Reply("application/prs.coverage+json", [json.dumps(coverage).encode()])
 
 
-def _position(opened: datasets.Opened, asked: dict[str, str]) -> Reply:
-    if (form := asked.pop("f", "json").lower()) not in ("json", "coveragejson", "csv"):
-        raise InvalidArgument(f"f= takes json or csv, not {form!r}")
-    coords = asked.pop("coords", "").strip()
-    if not (place := _POINT.fullmatch(coords[:200])) or abs(float(place[2])) > 90:
-        raise InvalidArgument("give a longitude and a latitude, as in coords=POINT(-30.5 42)")
-    listed = asked.pop("parameter-name", None)
-    names = _mapped(opened) if listed is None else [*dict.fromkeys(listed.split(","))]
-    data = xr.Dataset(
-        {n: choosing.numbers(opened.dataset, n).reset_coords(drop=True) for n in names}
-    )
-    if len(grids := {opened.place_names(name) for name in names}) != 1:
-        raise InvalidArgument(
-            "name variables that share latitudes and longitudes in parameter-name="
-        )
-    cell, is_inside = opened.finder(names[0])(np.array(float(place[1])), np.array(float(place[2])))
-    if not is_inside:
-        raise OutOfRange(f"{coords} lies outside the grid")
-    data = data.isel(choosing.chosen(data, asked, cell))
-    point = data.isel(cell, drop=True)
-    if len(names) * math.prod(point.sizes.values()) > MAX_VALUES:
-        raise LimitExceeded(f"one series may have {MAX_VALUES} values; ask for part with datetime=")
-    choosing.check_load(data.values(), cell)
-    point.load()
-    place_variables = (opened.dataset.variables[name] for name in grids.pop())
-    lon, lat = (own.isel(cell, missing_dims="ignore").values for own in place_variables)
-    if form != "csv":
-        return Reply(
-            "application/prs.coverage+json", [json.dumps(_coverage(point, lon, lat)).encode()]
-        )
-    columns = {dim: point[dim].variable for dim in point.dims}
-    columns |= {"longitude": xr.Variable((), lon), "latitude": xr.Variable((), lat)}
-    columns |= {name: array.variable for name, array in point.items()}
-    table = {
-        name: xr.Variable(own.dims, np.array(_plain(own.values), object).reshape(own.shape))
-        .set_dims(point.sizes)
-        .values.ravel()
-        for name, own in columns.items()
-    }
-    return Reply("text/csv; charset=utf-8", [pd.DataFrame(table).to_csv(index=False).encode()])
+def _as_text(cell: Any) -> Any:
+    """After an apostrophe, a spreadsheet takes no text for a formula."""
+    return f"'{cell}" if isinstance(cell, str) and _FORMULA.match(cell) else cell
+
+
+def _csv(series: _Series) -> Reply:
+    sizes = {dim: len(labels) for dim, labels in series.labels.items()}
+    labels = [
+        xr.Variable(dim, np.array([*map(_as_text, own)], object), fastpath=True)
+        for dim, own in series.labels.items()
+    ]
+    place = [xr.Variable((), np.array(own, object)) for own in (series.lon, series.lat)]
+    columns = [*labels, *place, *series.variables.values()]
+    rows: list[str] = []
+    writer = csv.writer(SimpleNamespace(write=rows.append))  # It quotes only its own line ends.
+    writer.writerow(map(_as_text, [*sizes, "longitude", "latitude", *series.variables]))
+    writer.writerows(zip(*(own.set_dims(sizes).values.ravel() for own in columns), strict=True))
+    text = "".join(row.removesuffix("\r\n") + "\n" for row in rows)
+    return Reply("text/csv; charset=utf-8", [text.encode()])
 
 
 def answer(query: Query) -> Reply:
     path = query.address.dataset
-    opened = datasets.opened(query, name := path.removesuffix("/position"))
-    if name != path:
-        return _position(opened, choosing.parameters(query.constraint))
-    return Reply("application/json", [json.dumps(_describe(opened, name)).encode()])
+    if (name := path.removesuffix("/position")) == path:
+        return datasets.answered(query, name, [], functools.partial(_describe, name=name))
+    asked = choosing.parameters(query.constraint)
+    if (form := asked.pop("f", "json").lower()) not in ("json", "coveragejson", "csv"):
+        raise InvalidArgument(f"f= takes json or csv, not {form!r}")
+    place = _POINT.fullmatch(asked.pop("coords", "").strip()[:200])
+    if not place or abs(float(place[2])) > 90:
+        raise InvalidArgument("give a longitude and a latitude, as in coords=POINT(-30.5 42)")
+    listed = asked.pop("parameter-name", None)
+    names = [] if listed is None else [*dict.fromkeys(listed.split(","))]
+
+    def position(fields: Fields, grids: Grids) -> Reply:
+        series = _series(fields, grids, names or _mapped(fields, grids), place, asked)
+        return _csv(series) if form == "csv" else _coverage(fields, series)
+
+    return datasets.answered(query, name, names, position)

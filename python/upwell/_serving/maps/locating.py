@@ -1,5 +1,6 @@
 """Finds the cells of a grid that hold given places on the Earth."""
 
+import threading
 from collections.abc import Callable
 from typing import Any
 
@@ -7,46 +8,46 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from upwell.errors import InvalidArgument, LimitExceeded
+from upwell.errors import InvalidArgument
 
-MAX_IRREGULAR_CELLS = 20_000_000  # Their tree takes about 60 bytes for each.
 MESH_NEIGHBOURS = 6
+HOLE_RATIO = 1.75  # One absent row makes a hole, and no stretching of a grid does.
+ROUNDING_DEGREES = 1e-4  # Of a float32 near 360.
+_UNWRITTEN = "the grid's latitudes and longitudes have yet to be written"
+_building = threading.Lock()  # A tree takes several times its size while it is built.
 
 Degrees = NDArray[np.float64]
 # Takes longitudes and latitudes that broadcast. Gives indices by dimension, and which are inside.
 Finder = Callable[[Degrees, Degrees], tuple[dict[str, Any], Any]]
 
 
-def coordinate(dataset: xr.Dataset, variable: str, kind: str) -> str:
-    """The name of the variable's "latitude" or "longitude". Staggered grids have several."""
-    own, way = dataset.variables[variable], "north" if kind == "latitude" else "east"
-    units = {f"degree{s}{end}" for s in ("", "s") for end in (f"_{way}", f"_{way[0]}", way[0])}
-    named = str(own.encoding.get("coordinates", "")).split()
-    found = [
-        str(name)
-        for name, other in dataset.variables.items()
-        if 1 <= other.ndim <= 2 and {*other.dims} <= {*own.dims} and other.dtype.kind in "iuf"
-        if other.attrs.get("standard_name", kind) == kind
-        if "standard_name" in other.attrs
-        or str(other.attrs.get("units")).lower() in units
-        or str(name).lower() in (kind, kind[:3], f"nav_{kind[:3]}")
-    ]
-    if len(found := [name for name in found if name in named] or found) != 1:
-        raise InvalidArgument(
-            f"{variable!r} needs one {kind}, but has {found or 'none'}; give that the units "
-            f"'degrees_{way}', and name it in the attribute 'coordinates'"
-        )
-    return found[0]
+def _distinct(axis: Degrees, wraps: bool) -> tuple[Degrees, Any]:
+    """The known labels in rising order, and their indices. A global grid may repeat columns."""
+    if not (known := np.flatnonzero(np.isfinite(axis))).size:
+        raise InvalidArgument(_UNWRITTEN)
+    rising, first = np.unique(axis[known] % 360 if wraps else axis[known], return_index=True)
+    slack = min(ROUNDING_DEGREES, np.diff(np.unique(axis[known])).min(initial=1) / 4)
+    is_own = np.diff(rising, append=rising[0] + 360 if wraps else np.inf) > slack
+    return rising[is_own], known[first[is_own]]
 
 
-def _nearest(axis: Degrees, wanted: Degrees, wraps: bool) -> tuple[Any, Any]:
-    axis = np.unwrap(axis, period=360) if wraps else axis
-    rising = axis[order := np.argsort(axis)]
-    middles = (rising[1:] + rising[:-1]) / 2
-    inner = middles if len(middles) else rising
-    low, high = 2 * rising[0] - inner[0], 2 * rising[-1] - inner[-1]
-    wanted = (wanted - low) % 360 + low if wraps else wanted
-    return order[np.searchsorted(middles, wanted)], (low <= wanted) & (wanted <= high)
+def _along(axis: Degrees, wraps: bool) -> Callable[[Degrees], tuple[Any, Any]]:
+    """Cells meet halfway, except across a hole: a gap that is much wider than both beside it."""
+    rising, indices = _distinct(axis, wraps)
+    is_ring = wraps and len(rising) > 1
+    gaps = np.diff(rising, append=rising[0] + 360 if is_ring else np.nan)  # After each cell.
+    gaps[gaps > HOLE_RATIO * np.fmax(np.roll(gaps, 1), np.roll(gaps, -1))] = np.nan
+    before, least = np.roll(gaps, 1), np.nan_to_num(np.fmin.reduce(gaps))
+    width = np.nan_to_num(np.fmin(before, gaps), nan=least)
+    lows = rising - np.where(np.isnan(before), width, before) / 2
+    highs = np.where(np.isnan(gaps), rising + width / 2, np.inf)
+
+    def find(wanted: Degrees) -> tuple[Any, Any]:
+        wanted = (wanted - lows[0]) % 360 + lows[0] if wraps else wanted
+        nearest = np.searchsorted(lows[1:], wanted)
+        return indices[nearest], (lows[0] <= wanted) & (wanted <= highs[nearest])
+
+    return find
 
 
 def _on_sphere(lon: Degrees, lat: Degrees) -> NDArray[Any]:
@@ -67,7 +68,7 @@ def _irregular(lon: xr.Variable, lat: xr.Variable) -> Finder:
         raise InvalidArgument(f"the longitudes lie along {lon.dims}, but the latitudes {lat.dims}")
     points = _on_sphere(lon.values.astype(float), lat.transpose(*lon.dims).values.astype(float))
     if not (known := np.flatnonzero(np.isfinite(points).all(axis=-1))).size:
-        raise InvalidArgument("the grid's latitudes and longitudes have yet to be written")
+        raise InvalidArgument(_UNWRITTEN)
     tree, dims, shape = KDTree(points.reshape(-1, 3)[known]), [*map(str, lon.dims)], lon.shape
     diagonals = np.hypot(_spacing(points, 0), _spacing(points, 1)) if lon.ndim == 2 else None
 
@@ -83,21 +84,15 @@ def _irregular(lon: xr.Variable, lat: xr.Variable) -> Finder:
     return find
 
 
-def check_size(lon: xr.Variable, lat: xr.Variable) -> None:
-    if max(lon.size, lat.size) > MAX_IRREGULAR_CELLS:
-        raise LimitExceeded(f"places are found only among up to {MAX_IRREGULAR_CELLS} cells")
-    if not (lon.size and lat.size):
-        raise InvalidArgument("the grid has no cells")
-
-
 def finder(lon: xr.Variable, lat: xr.Variable) -> Finder:
     if lon.ndim > 1 or lat.ndim > 1 or lon.dims == lat.dims:
-        return _irregular(lon, lat)
-    lons, lats = lon.values.astype(float), lat.values.astype(float)
+        with _building:
+            return _irregular(lon, lat)
+    east, north = _along(lon.values.astype(float), True), _along(lat.values.astype(float), False)
     dims = str(lon.dims[0]), str(lat.dims[0])
 
     def find(x: Degrees, y: Degrees) -> tuple[dict[str, Any], Any]:
-        (columns, across), (rows, up) = _nearest(lons, x, True), _nearest(lats, y, False)
+        (columns, across), (rows, up) = east(x), north(y)
         return dict(zip(dims, (columns, rows), strict=True)), across & up
 
     return find

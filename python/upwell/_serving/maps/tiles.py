@@ -10,7 +10,10 @@ import xarray as xr
 from matplotlib import colormaps, image
 from numpy.typing import NDArray
 
+from upwell._serving.load import check_load
 from upwell._serving.maps import choosing, datasets, locating
+from upwell._serving.maps.fields import At, Fields
+from upwell._serving.maps.grids import Grid, Grids
 from upwell._serving.views import Query, Reply
 from upwell.errors import InvalidArgument, NotFound, OutOfRange
 
@@ -27,30 +30,25 @@ def _centres(zoom: int, row: int, column: int) -> tuple[locating.Degrees, locati
     return (360 * x - 180)[None, :], np.degrees(np.arctan(np.sinh(np.pi * (1 - 2 * y))))[:, None]
 
 
-def _sample(field: xr.DataArray, cells: dict[str, Any], inside: Any) -> NDArray[Any]:
-    values = np.full(inside.shape, np.nan)
-    if not inside.any():
-        return values
-    wanted = {
-        str(dim): np.broadcast_to(cells[str(dim)], inside.shape)[inside] for dim in field.dims
-    }
-    choosing.check_load([field], wanted)
-    *rows, columns = wanted.values()
-    span = slice(columns.min(), columns.max() + 1)
-    if rows and np.ptp(columns) < MAX_ROW_CELLS:
-        distinct, places = np.unique(rows[0], return_inverse=True)
-        values[inside] = field.variable[distinct, span].values[places, columns - span.start]
-    else:
-        points = {dim: xr.Variable("pixel", at) for dim, at in wanted.items()}
-        values[inside] = field.variable.isel(points).values
-    return values
+def _sample(fields: Fields, name: str, at: At, wanted: At) -> NDArray[Any]:
+    """`wanted` has the indices of each pixel, in the order of the variable's dimensions."""
+    *others, (across, columns) = wanted.items()
+    if not others or np.ptp(columns) >= MAX_ROW_CELLS:
+        check_load([fields.loaded_bytes(name, {**at, **wanted})])
+        return fields.read(name, {**at, **{d: xr.Variable("pixel", i) for d, i in wanted.items()}})
+    ((up, rows),) = others
+    distinct, places = np.unique(rows, return_inverse=True)
+    taken = {**at, up: distinct, across: range(columns.min(), columns.max() + 1)}
+    check_load([fields.loaded_bytes(name, taken)])
+    return np.asarray(fields.read(name, taken)[places, columns - columns.min()])
 
 
-def _usual_range(field: xr.DataArray) -> tuple[float, float]:
+def _usual_range(fields: Fields, name: str, at: At, grid: Grid) -> tuple[float, float]:
     """That of cells from all over the map, so that its tiles agree."""
-    strides = {str(dim): -(-length // PIXELS) for dim, length in field.sizes.items()}
-    choosing.check_load([field], {d: np.arange(0, field.sizes[d], n) for d, n in strides.items()})
-    sample = field.isel({dim: slice(None, None, n) for dim, n in strides.items()}).values
+    sizes = fields.dataset.sizes
+    taken = {**at, **{dim: range(0, sizes[dim], -(-sizes[dim] // PIXELS)) for dim in grid.dims}}
+    check_load([fields.loaded_bytes(name, taken)])
+    sample = fields.read(name, taken)
     known = sample[np.isfinite(sample)]
     return (float(known.min()), float(known.max())) if known.size else (0, 1)
 
@@ -65,6 +63,17 @@ def _given_range(text: str) -> tuple[float, float]:
     return low, high
 
 
+def _only(fields: Fields, dim: str, indices: Any, is_named: bool) -> int:
+    """Dates need not be stored in order."""
+    if is_named and len(indices) > 1:
+        raise InvalidArgument(f"a tile shows one {dim!r}, but {len(indices)} fit; name it in full")
+    if is_named or dim not in fields.dated_dims:
+        return int(indices[0])
+    if (dates := fields.dataset.indexes[dim][np.asarray(indices)]).isna().all():
+        raise OutOfRange(f"{dim!r} has no dates yet")
+    return int(indices[dates.argmax()])
+
+
 def answer(query: Query) -> Reply:
     if not (tile := _TILE.fullmatch(query.address.path)):
         raise NotFound("a tile is at /tiles/NAME/WebMercatorQuad/{z}/{y}/{x}?variables=VARIABLE")
@@ -75,20 +84,22 @@ def answer(query: Query) -> Reply:
         if asked.pop(key, str(only)).removeprefix("image/") != str(only):
             raise InvalidArgument(f"tiles come only with {key}={only}")
     limits, name = asked.pop("colorscalerange", None), asked.pop("variables", "")
-    opened = datasets.opened(query, tile[1])
-    field = choosing.numbers(opened.dataset, name)
-    cells, inside = opened.finder(name)(*centres)
-    dated = {dim for dim, index in field.indexes.items() if choosing.holds_dates(index)}
-    at = {dim: -1 if dim in dated else 0 for dim in field.dims if dim not in cells}
-    for dim, found in choosing.chosen(field, asked, cells).items():
-        if len(found) > 1:
-            raise InvalidArgument(
-                f"a tile shows one {dim!r}, but {len(found)} fit; name it in full"
-            )
-        at[dim] = found[0]
-    field = field.isel(at)
-    low, high = _usual_range(field) if limits is None else _given_range(limits)
-    shares = (_sample(field, cells, inside) - low) / (high - low or 1)
-    colours, file = colormaps[style](shares, bytes=True), io.BytesIO()
-    image.imsave(file, colours, format="png", origin="upper", pil_kwargs={"compress_level": 1})
-    return Reply("image/png", [file.getvalue()])
+
+    def draw(fields: Fields, grids: Grids) -> Reply:
+        fields.numbers(name)
+        found = choosing.chosen(fields, [name], asked, (grid := grids.of(name)).dims)
+        named = {*asked, "datetime" in asked and fields.time_dim(found)}
+        at = {dim: _only(fields, dim, indices, dim in named) for dim, indices in found.items()}
+        cells, inside = grids.finder(grid, {dim: [own] for dim, own in at.items()})(*centres)
+        low, high = _usual_range(fields, name, at, grid) if limits is None else _given_range(limits)
+        values = np.full(inside.shape, np.nan)
+        if inside.any():
+            dims = [dim for dim in fields.dims_of(name) if dim in cells]
+            wanted = {dim: np.broadcast_to(cells[dim], inside.shape)[inside] for dim in dims}
+            values[inside] = _sample(fields, name, at, wanted)
+        colours = colormaps[style]((values - low) / (high - low or 1), bytes=True)
+        file = io.BytesIO()
+        image.imsave(file, colours, format="png", origin="upper", pil_kwargs={"compress_level": 1})
+        return Reply("image/png", [file.getvalue()])
+
+    return datasets.answered(query, tile[1], [name], draw)

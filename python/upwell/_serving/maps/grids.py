@@ -1,0 +1,137 @@
+"""Finds a variable's latitudes and longitudes, and keeps what has been built from them."""
+
+import functools
+import hashlib
+import math
+import threading
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from upwell._serving.load import check_load
+from upwell._serving.maps import locating
+from upwell._serving.maps.fields import At, Fields
+from upwell.errors import InvalidArgument, LimitExceeded
+
+MAX_GRID_CELLS = 20_000_000  # The tree of one that is not regular takes about 60 bytes for each.
+MAX_KEPT_GRIDS = 4
+MAX_KNOWN_DIGESTS = 1024  # Of one dataset, whose grid may differ at each step.
+
+
+@dataclass
+class _Kept:
+    lock: threading.Lock = field(default_factory=threading.Lock)
+    finder: locating.Finder | None = None
+
+
+@functools.lru_cache(MAX_KEPT_GRIDS)
+def _kept(digest: bytes) -> _Kept:
+    return _Kept()
+
+
+@dataclass(frozen=True)
+class Grid:
+    lon: str
+    lat: str
+    dims: tuple[str, ...]  # Along which places are searched.
+    outer: tuple[str, ...]  # Each step, cycle or member along these has a copy of its own.
+
+
+class Grids:
+    """Those of one dataset. It is thread-safe."""
+
+    def __init__(self, fields: Fields) -> None:
+        self._fields, self._variables = fields, fields.dataset.variables
+        self._lock, self._digests = threading.Lock(), dict[Any, bytes]()
+
+    def _place_dims(self, name: str) -> list[str]:
+        """Only a track, such as a ship's, is searched along its steps."""
+        fields = self._fields
+        dims, outer = fields.dims_of(name), fields.run_dims | fields.dated_dims
+        inner = [dim for dim in dims if dim not in outer and dim.lower() != "time"]
+        return inner if inner or fields.is_view else dims
+
+    def _coordinate(self, variable: str, kind: str) -> str:
+        """The name of the variable's "latitude" or "longitude". Staggered grids have several."""
+        own, way = self._variables[variable], "north" if kind == "latitude" else "east"
+        units = {f"degree{s}{end}" for s in ("", "s") for end in (f"_{way}", f"_{way[0]}", way[0])}
+        named = str(own.encoding.get("coordinates", "")).split()
+        found = [
+            str(name)
+            for name, other in self._variables.items()
+            if other.attrs.get("standard_name", kind) == kind
+            if "standard_name" in other.attrs
+            or str(other.attrs.get("units")).lower() in units
+            or str(name).lower() in (kind, kind[:3], f"nav_{kind[:3]}")
+            if {*other.dims} <= {*own.dims} and other.dtype.kind in "iuf"
+            if 1 <= len(self._place_dims(str(name))) <= 2
+        ]
+        if len(found := [name for name in found if name in named] or found) != 1:
+            raise InvalidArgument(
+                f"{variable!r} needs one {kind}, but has {found or 'none'}; give that the units "
+                f"'degrees_{way}', and name it in the attribute 'coordinates'"
+            )
+        return found[0]
+
+    def of(self, variable: str) -> Grid:
+        lon, lat = (self._coordinate(variable, kind) for kind in ("longitude", "latitude"))
+        dims = tuple(dict.fromkeys(self._place_dims(lon) + self._place_dims(lat)))
+        outer = tuple(dim for dim in self._fields.dims_of(lon, lat) if dim not in dims)
+        return Grid(lon, lat, dims, outer)
+
+    def _degrees(self, name: str, at: At) -> xr.Variable:
+        units = str(self._variables[name].attrs.get("units", "")).strip().lower()
+        is_radians = units.startswith("rad")
+        if units and not (is_radians or "deg" in units or "°" in units):
+            raise InvalidArgument(f"{name!r} has the units {units!r}; give it degrees or radians")
+        cells = self._fields.read(name, at)
+        dims = [d for d in self._fields.dims_of(name) if not isinstance(at.get(d), int)]
+        return xr.Variable(dims, np.degrees(cells) if is_radians else cells)
+
+    def _newest_copy(self, grid: Grid, at: At) -> dict[str, int]:
+        """Of those that `at` takes. A part may lack its copy, so some cells of each are tried."""
+        shape = [len(at[dim]) for dim in grid.outer]
+        last = math.prod(shape) - 1
+        if last:
+            sizes = self._fields.dataset.sizes
+            sample = dict(at) | {dim: np.unique([0, sizes[dim] // 2]) for dim in grid.dims}
+            check_load([self._fields.loaded_bytes(grid.lon, sample)])
+            lon = self._degrees(grid.lon, sample)
+            is_there = lon.notnull().any([dim for dim in lon.dims if dim in grid.dims])
+            everywhere = is_there.set_dims(dict(zip(grid.outer, shape, strict=True)))
+            last = max(np.flatnonzero(everywhere.values).tolist(), default=last)
+        place = np.unravel_index(last, shape) if shape else ()
+        return {dim: int(at[dim][own]) for dim, own in zip(grid.outer, place, strict=True)}
+
+    def finder(self, grid: Grid, at: At) -> locating.Finder:
+        """`at` has indices along each of the grid's outer dimensions."""
+        sizes, names = self._fields.dataset.sizes, (grid.lon, grid.lat)
+        counts = [math.prod(sizes[dim] for dim in self._place_dims(name)) for name in names]
+        if max(counts) > MAX_GRID_CELLS:
+            raise LimitExceeded(f"places are found only among up to {MAX_GRID_CELLS} cells")
+        if not all(counts):
+            raise InvalidArgument("the grid has no cells")
+        copy = self._newest_copy(grid, at)
+        with self._lock:
+            digest = self._digests.get(key := (grid, *copy.values()))
+            if digest and (known := _kept(digest).finder):
+                return known
+            check_load(self._fields.loaded_bytes(name, copy) for name in names)
+            lon, lat = (self._degrees(name, copy) for name in names)
+            sha = hashlib.sha256(repr([(v.dims, v.shape, v.dtype) for v in (lon, lat)]).encode())
+            sha.update(lon.values.tobytes() + lat.values.tobytes())
+            if len(self._digests) < MAX_KNOWN_DIGESTS:
+                self._digests[key] = sha.digest()
+            with (kept := _kept(sha.digest())).lock:
+                kept.finder = kept.finder or locating.finder(lon, lat)
+                return kept.finder
+
+    def place_of(self, grid: Grid, at: At) -> list[Any]:
+        """The longitude and latitude of one cell, on which all copies of the grid must agree."""
+        cells = (self._degrees(name, at).values for name in (grid.lon, grid.lat))
+        found = [np.unique(own[np.isfinite(own)]) for own in cells]
+        if any(len(own) != 1 for own in found):
+            raise InvalidArgument(f"the grid differs along {[*grid.outer]}; name one of each")
+        return [own[0] for own in found]

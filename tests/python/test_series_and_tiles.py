@@ -1,0 +1,315 @@
+"""A series or a tile gives the cell that every other reader has for its place and time."""
+
+import csv
+import io
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta, timezone
+
+import netCDF4
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+from test_public import _running, get, pixels, server, shown, site, store, table  # noqa: F401
+
+import upwell
+from upwell._serving.addresses import Address
+from upwell._serving.maps import edr, locating, periods, tiles
+from upwell._serving.maps.fields import Fields
+from upwell._serving.views import Query
+
+# ruff: noqa: F811
+LON, LAT = np.arange(0, 360, 10.0), np.arange(-80, 81, 10.0)
+
+
+def level(values, times=None, lon=LON, lat=LAT):
+    """Its `sst` has one value for each time, the same at every place."""
+    times = pd.date_range("2027-01-05", periods=len(values)) if times is None else times
+    cells = np.float32(values)[:, None, None] * np.ones((len(lat), len(lon)), "f4")
+    coords = {"time": pd.to_datetime(times), "lat": lat, "lon": lon}
+    return xr.Dataset({"sst": (("time", "lat", "lon"), cells)}, coords)
+
+
+@pytest.fixture
+def series(get, shown):
+    return lambda more="", at="10 10": get(f"/edr/{shown}/position?coords=POINT({at})&f=csv{more}")
+
+
+@pytest.fixture
+def drawn(get, shown):
+    """The whole numbers up to 25 that the world's tile shows, and NaN where it is transparent."""
+
+    def draw(more="", variable="sst"):
+        options = f"variables={variable}&style=gray&colorscalerange=0,25{more}"
+        found = pixels(get(f"/tiles/{shown}/WebMercatorQuad/0/0/0?{options}"))
+        return np.where(found[..., 3] > 0, np.rint(found[..., 0] * 25 / 255), np.nan)
+
+    return draw
+
+
+def values_in(tile):
+    return np.unique(tile[np.isfinite(tile)]).tolist()
+
+
+def store_mesh(store, name, day, values, east=0.0):
+    run = store.create_group(name)
+    run.create_array("time", 0, "i8", dims="time", attrs={"units": "days since 2027-01-05"})
+    lon, lat = np.meshgrid(east + np.arange(20.0), np.arange(20.0))
+    for own, cells in (("lon", lon), ("lat", lat)):
+        run.create_array(own, 400, "f8", dims="node")[:] = cells.ravel()
+    run.create_array("sst", (0, 400), "f4", dims=("time", "node"))
+    for step, value in enumerate(values):
+        run.append({"time": day + step, "sst": np.full(400, value)})
+
+
+def test_cycles_on_a_mesh_have_one_time_at_all_places(store, shown, series, drawn):
+    store.create_group(shown).set_cycles("%Y-%m-%d")
+    store_mesh(store, f"{shown}/2027-01-05", 0, [1, 2, 3])
+    store_mesh(store, f"{shown}/2027-01-06", 1, [4, 5, 6])
+    assert table(series()).sst.tolist() == [1, 4, 5, 6]
+    assert values_in(drawn()) == [6]
+    store_mesh(store, f"{shown}/2027-01-08", 3, [7], east=5)
+    assert "the grid differs" in series().text
+    moved = table(series("&datetime=2027-01-08", "24 10"))
+    assert (moved.longitude.tolist(), moved.sst.tolist()) == ([24], [7])
+
+
+def test_members_on_a_mesh_are_not_mixed(store, shown, series, drawn):
+    for member in range(3):
+        store_mesh(store, f"{shown}/m{member}", 0, [member + 1])
+    store[shown].set_members("m*")
+    assert table(series()).sst.tolist() == [1, 2, 3]
+    assert values_in(drawn()) == [1] and values_in(drawn("&member=m1")) == [2]
+
+
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+def test_a_date_is_taken_in_its_zone(store, shown, series, drawn, calendar):
+    hours = level(range(24), pd.date_range("2027-01-06", periods=24, freq="h"))
+    upwell.to_upwell(hours.convert_calendar(calendar), store.url(shown))
+    for text in ("12:00:00+00:00", "14:00+02:00", "14%2B02", "06:30-0530", "12:00:00.000Z"):
+        assert table(series(f"&datetime=2027-01-06T{text}")).sst.tolist() == [12], text
+        assert values_in(drawn(f"&time=2027-01-06T{text}")) == [12], text
+    for more in ("NaT", "now", "06/01/2027", "2027-02-30", "2027-01-06T03&time=2027-01-06T04"):
+        assert series(f"&datetime={more}").status_code == 400, more
+
+
+def test_any_text_is_a_period_or_is_refused():
+    rng = np.random.default_rng(0)
+    for _ in range(2000):
+        zone = timezone(timedelta(minutes=int(rng.integers(-720, 840))))
+        instant = datetime(1900, 1, 1, tzinfo=UTC) + timedelta(seconds=rng.uniform(0, 2**33))
+        text = instant.astimezone(zone).isoformat(timespec=rng.choice(["minutes", "auto"]))
+        start, stop = periods.period(text.replace("+", rng.choice([" ", "+"])), datetime)
+        assert start <= instant.replace(tzinfo=None) < stop <= start + timedelta(minutes=1), text
+        at, cut = rng.integers(len(text)), rng.integers(4)
+        odd = text[:at] + rng.choice([*"09:-+ TZ.", ""]) + text[at + cut :]
+        try:
+            start, stop = periods.period(odd, datetime)
+        except (ValueError, OverflowError):
+            continue
+        assert start < stop, odd
+
+
+def test_a_cube_takes_no_start_of_a_cycle_for_a_valid_time(store, shown, get):
+    store.create_group(shown).set_cycles("%Y-%m-%d")
+    upwell.to_upwell(level([1, 2]), store.url(f"{shown}/2027-01-05"))
+    path = f"/cube/edr/{shown}/position?coords=POINT(0 0)"
+    assert [*get(path).json()["domain"]["axes"]] == ["x", "y", "init", "lead"]
+    assert get(f"{path}&datetime=2027-01-05").status_code == 400
+
+
+@pytest.mark.parametrize(
+    ("grid", "inside", "outside", "share"),
+    [
+        ({"lon": np.r_[-180:-69, 100:180]}, "-70 0", "-69 0", 191 / 360),
+        ({"lon": np.where(LON == 50, np.nan, LON)}, "40 0", "48 0", 35 / 36),
+        ({"lat": np.r_[-80:-59:10, 60:81:10]}, "0 60", "0 50", 0),
+    ],
+)
+def test_a_hole_in_a_grid_is_outside_it(store, shown, series, drawn, grid, inside, outside, share):
+    upwell.to_upwell(level([1], **grid), store.url(shown))
+    found = table(series(at=inside))
+    assert f"{found.longitude[0]:.0f} {found.latitude[0]:.0f}" == inside
+    assert "outside the grid" in series(at=outside).text
+    assert np.isfinite(drawn()[128]).mean() == pytest.approx(share, abs=0.005)
+
+
+@pytest.mark.parametrize(
+    "lon",
+    [
+        np.float32(np.arange(-2, 3602) / 10),
+        np.r_[0:100:5, 100:110:0.25, 110:360:5],
+        np.arange(179.5, -180, -1),
+    ],
+    ids=["halo", "refined", "falling"],
+)
+def test_a_global_grid_has_no_hole(lon):
+    wanted = np.random.default_rng(0).uniform(-180, 360, 2000)
+    wanted[:100] = np.linspace(-0.33, 0.33, 100)
+    find = locating.finder(xr.Variable("x", lon), xr.Variable("y", LAT))
+    cells, inside = find(wanted, np.array(0.0))
+    distances = np.abs((lon - wanted[:, None] + 180) % 360 - 180)
+    assert inside.all()
+    assert (distances[range(2000), cells["x"]] <= distances.min(axis=1) + 1e-4).all()
+
+
+def test_radians_are_not_taken_for_degrees(store, shown, series, drawn):
+    lon, lat = (own.ravel() for own in np.meshgrid(LON, LAT))
+    coords = {
+        f"c{kind[:3]}": ("cell", np.radians(own), {"standard_name": kind, "units": "radian"})
+        for kind, own in (("longitude", lon), ("latitude", lat))
+    }
+    upwell.to_upwell(xr.Dataset({"sst": ("cell", lat)}, coords), store.url(shown))
+    assert table(series(at="21 41")).iloc[0].tolist() == pytest.approx([20, 40, 40])
+    assert np.isfinite(drawn()).all()
+    store[f"{shown}/clon"].attrs["units"] = "km"
+    assert "degrees or radians" in series().text
+
+
+def test_a_tile_shows_the_latest_date_in_whatever_order_they_came(store, shown, drawn):
+    for day in (5, 7, 6):
+        upwell.to_upwell(level([day], [f"2027-01-0{day}"]), store.url(shown), upsert="time")
+    assert values_in(drawn()) == [7]
+
+
+def test_cells_that_other_protocols_have_missing_are_missing(
+    store, server, shown, series, drawn, tmp_path
+):
+    level([0, 0]).drop_vars("sst").to_netcdf(path := tmp_path / "packed.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        for own, more in (("sst", {"valid_range": np.int16([0, 50])}), ("ice", {})):
+            variable = file.createVariable(own, "i2", ("time", "lat", "lon"))
+            variable.setncatts({"scale_factor": 0.5} | more)
+            variable[0] = 3
+        file["sst"][1] = 900
+    upwell.import_files(path, store, shown)
+    for own in ("sst", "ice"):
+        assert_array_equal(server.zarr(f"/zarr/{shown}/{own}")[:, 0, 0], [3, np.nan])
+        assert_array_equal(table(series())[own], [3, np.nan])
+        assert values_in(drawn(variable=own)) == []
+
+
+def test_a_variable_keeps_the_steps_that_another_has_dropped(store, shown, series, drawn):
+    data = level([1, 2, 3, 4])
+    upwell.to_upwell(data.assign(bulky=2 * data.sst.astype("i4")), store.url(shown))
+    store[f"{shown}/bulky"].retain(steps=2)
+    assert table(series("&parameter-name=sst")).sst.tolist() == [1, 2, 3, 4]
+    assert table(series("&parameter-name=bulky")).bulky.tolist() == [6, 8]
+    assert_array_equal(table(series())[["sst", "bulky"]].T, [[1, 2, 3, 4], [np.nan, np.nan, 6, 8]])
+    assert values_in(drawn("&time=2027-01-05")) == [1]
+    assert "nothing at" in series("&parameter-name=bulky&time=2027-01-05").text
+
+
+def test_a_dimension_without_labels_keeps_its_indices(store, shown, series):
+    upwell.to_upwell(level([0, 1, 2, 3]).drop_vars("time"), store.url(shown))
+    store[shown].drop(time=0)
+    assert table(series()).time.tolist() == [1, 2, 3]
+    assert table(series("&time=2"))[["time", "sst"]].values.tolist() == [[2, 2]]
+    assert [series(f"&time={step}").status_code for step in (-1, 0, 4)] == [400] * 3
+
+
+def test_a_large_integer_names_only_itself(store, shown, series):
+    upwell.to_upwell(level([1]).expand_dims(buoy=[2**60, 2**60 + 1]), store.url(shown))
+    assert table(series(f"&buoy={2**60 + 1}")).buoy.tolist() == [2**60 + 1]
+
+
+def test_a_run_with_a_nest_is_served_as_itself(store, shown, series, drawn):
+    upwell.to_upwell(level([1, 2]), store.url(shown))
+    nest = level([7, 8], lon=np.arange(20.0))
+    upwell.to_upwell(nest.assign(fine=nest.sst), store.url(f"{shown}/nest"))
+    store[shown].set_members("nest")
+    assert table(series()).sst.tolist() == [1, 2]
+    assert table(series("&parameter-name=sst", "100 0")).sst.tolist() == [1, 2]
+    assert values_in(drawn()) == [2]
+    assert table(series("&parameter-name=fine")).member.tolist() == ["nest", "nest"]
+
+
+def test_bounds_are_no_variables_of_a_series(store, shown, series):
+    lon, lat = np.meshgrid(LON, LAT)
+    coords = {"lon": (("y", "x"), lon, {"bounds": "corners"}), "lat": (("y", "x"), lat)}
+    corners = ("y", "x", "corner"), np.dstack([lon] * 4)
+    data = xr.Dataset({"sst": (("y", "x"), lat), "corners": corners}, coords)
+    upwell.to_upwell(data, store.url(shown))
+    assert series().text == "longitude,latitude,sst\n10.0,10.0,10.0\n"
+
+
+def test_text_in_a_table_is_no_formula(store, shown, series):
+    labels = ["=1+1", " @x", "-2", "'a", "a\r=1", "ship"]
+    data = level([-1]).expand_dims(source=labels).rename(sst="+sst")
+    upwell.to_upwell(data, store.url(shown))
+    head, *rows = csv.reader(io.StringIO(series().text, newline=""))
+    assert head[-1] == "'+sst" and rows[0][-1] == "-1.0"
+    assert [row[0] for row in rows] == ["'=1+1", "' @x", "'-2", "''a", "a\r=1", "ship"]
+
+
+def test_all_of_a_chunk_counts_against_the_bound(store, server, get, shown):
+    group = store.create_group(shown)
+    for dim in ("lat", "lon"):
+        group.create_array(dim, 1000, "f4", dims=dim)[:] = np.linspace(-80, 80, 1000)
+    dims, shape = ("time", "depth", "lat", "lon"), (2000, 100, 1000, 1000)
+    group.create_array("deep", shape, "f4", dims=dims, chunks=(1, 100, 100, 100))
+    group.create_array("long", shape, "f4", dims=dims, chunks=(2000, 1, 16, 16))
+    with store.transaction() as change:
+        for step in range(1200):
+            change.publish(group, step)
+    for path in (
+        f"/edr/{shown}/position?coords=POINT(1 1)&parameter-name=deep&depth=0",
+        f"/tiles/{shown}/WebMercatorQuad/0/0/0?variables=long&colorscalerange=0,1",
+        f"/tiles/{shown}/WebMercatorQuad/9/255/255?variables=long",
+        f"/dap/{shown}.dods?deep[0:1199][0][0][0]",
+    ):
+        assert "MiB of chunks" in get(path).text, path
+
+
+def answer_of(protocol, store, path, constraint):
+    return protocol.answer(Query(store._session, Address.parse(path), constraint, "")).start[0]
+
+
+@pytest.mark.parametrize("names", [["time", "u", "v"], ["u", "v"]])
+def test_a_series_is_of_one_version_whenever_a_commit_comes(store, name, monkeypatch, names):
+    data = level([0], ["2027-01-01"]).rename(sst="u").assign(v=lambda own: own.u)
+    upwell.to_upwell(data, store.url(name), encoding={"time": {"units": "days since 2027-01-01"}})
+    usual, days = Fields.read, iter(range(1, 1000))
+
+    def overtaken(*arguments):
+        with store.transaction() as change:
+            day = next(days)
+            for own in names:
+                change.write(store[f"{name}/{own}"], ..., day)
+        return usual(*arguments)
+
+    monkeypatch.setattr(Fields, "read", overtaken)
+    snapshots = len(store.snapshots())
+    for _ in range(3):
+        least = store[f"{name}/u"][0, 0, 0]
+        got = json.loads(answer_of(edr, store, f"/edr/{name}/position", "coords=POINT(0 0)"))
+        (u,), (v,) = (got["ranges"][own]["values"] for own in "uv")
+        day = pd.Timestamp(*got["domain"]["axes"]["t"]["values"]).day_of_year - 1
+        assert least <= u == v and day == u * ("time" in names)
+    assert len(store.snapshots()) == snapshots
+
+
+def test_the_first_tiles_share_one_search_tree(store, name, monkeypatch):
+    store_mesh(store, name, 0, [1], east=0.123)
+    usual_read, usual_finder, built = Fields.numbers, locating.finder, []
+    together = threading.Barrier(8)
+    seen = threading.local()
+
+    def meeting(*arguments):
+        if not vars(seen):
+            seen.turn = together.wait(120)
+        return usual_read(*arguments)
+
+    def counted(*arguments):
+        built.append(1)
+        return usual_finder(*arguments)
+
+    monkeypatch.setattr(Fields, "numbers", meeting)
+    monkeypatch.setattr(locating, "finder", counted)
+    paths = [f"/tiles/{name}/WebMercatorQuad/3/3/{column}" for column in range(8)]
+    with ThreadPoolExecutor(8) as pool:
+        assert all(pool.map(lambda path: answer_of(tiles, store, path, "variables=sst"), paths))
+    assert len(built) == 1
