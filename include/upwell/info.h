@@ -33,6 +33,7 @@ struct ServedInfo {
   // If not zero, those from before this one end at a change to some further steps, such as steps
   // that were served and then withdrawn.
   std::uint64_t former_until = 0;
+  int opened_levels = 0;  // The most that any `edit::NoteServed` has given.
 };
 
 struct WriteInfo {
@@ -88,6 +89,8 @@ struct Listing {
   std::string reference = {};
   // Zero until the cluster is first recovered or restored. Each recovery draws a new number.
   std::uint64_t life = 0;
+  // Whether a snapshot lacks arrays or groups that have since been moved out of the user's reach.
+  bool lacks_moved = false;
 };
 
 // An array or a group that is deleted or, with `steps`, what an array drops.

@@ -50,7 +50,8 @@ void BindInfo(nb::module_& module) {
   nb::class_<ServedInfo>(module, "ServedInfo")
       .def_ro("steps", &ServedInfo::steps)
       .def_ro("changed_at", &ServedInfo::changed_at)
-      .def_ro("former_until", &ServedInfo::former_until);
+      .def_ro("former_until", &ServedInfo::former_until)
+      .def_ro("opened_levels", &ServedInfo::opened_levels);
 
   nb::class_<WriteInfo>(module, "WriteInfo")
       .def_ro("as_of", &WriteInfo::as_of)
@@ -84,6 +85,7 @@ void BindInfo(nb::module_& module) {
       .def_ro("group_ids", &Listing::group_ids)
       .def_ro("reused_at", &Listing::reused_at)
       .def_ro("life", &Listing::life)
+      .def_ro("lacks_moved", &Listing::lacks_moved)
       .def_rw("groups", &Listing::groups);
 
   nb::class_<SnapshotInfo>(module, "SnapshotInfo")

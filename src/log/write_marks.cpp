@@ -4,9 +4,9 @@
 #include <array>
 #include <map>
 #include <set>
-#include <tuple>
 
 #include "base/limits.h"
+#include "grid/meaning.h"
 #include "log/catalog_rules.h"
 #include "log/step_rules.h"
 
@@ -64,6 +64,8 @@ class Marker {
     served.Add(std::max<std::int64_t>(steps.start(), 0),
                std::min(steps.stop(), array.spec.shape[array.layout->order_dim]));
     Store(std::move(served), *view.mutable_served());
+    if (state_.level >= Level::kRelease06)
+      view.set_opened_levels(std::max(view.opened_levels(), steps.opened_levels()));
   }
 
   // The addresses before the version that it gives must end if those steps change. Zero is none.
@@ -76,6 +78,15 @@ class Marker {
   void Change(ArrayId id, const Range& steps) {
     for (const bool as_published : kViews)
       EndBefore(id, as_published, EndedBy(id, as_published, steps));
+  }
+
+  // A client keeps the attributes of its opening, even if it has been given no cell yet.
+  void ChangeMeaning(ArrayId id) {
+    Change(id, kAllSteps);
+    for (const bool as_published : kViews) {
+      if (Find(id, as_published).opened_levels() > 0)
+        EndBefore(id, as_published, Raw(state_.version));
+    }
   }
 
   void EndBefore(ArrayId id, bool as_published, std::uint64_t version) {
@@ -105,25 +116,48 @@ class Marker {
   }
 
   void Install() && {
-    std::set<std::tuple<std::string, bool, std::uint64_t>> groups;
+    std::set<Neighbours> all;
     for (const auto& [id, as_published] : ended_) {
-      if (const auto array = state_.catalog->Find(id))
-        groups.emplace(ParentOf(array->spec.name), as_published,
-                       Find(id, as_published).changed_at());
+      const auto array = state_.catalog->Find(id);
+      if (!array) continue;
+      const std::uint64_t until = Find(id, as_published).changed_at();
+      all.insert({ParentOf(array->spec.name), false, as_published, until});
+      all.insert({TreeOf(*array, as_published), true, as_published, until});
     }
-    for (const auto& [group, as_published, until] : groups) {
-      if (!group.empty()) GuardOthersIn(group, as_published, until);
+    for (const Neighbours& neighbours : all) {
+      if (!neighbours.group.empty()) Guard(neighbours);
     }
     for (auto& [id, marks] : edited_) state_.write_marks.Set(id, std::move(marks));
   }
 
  private:
+  // The arrays of a group or, of a tree, all below it that have been opened in one.
+  struct Neighbours {
+    std::string group;
+    bool is_tree = false;
+    bool as_published = false;
+    std::uint64_t until = 0;
+
+    auto operator<=>(const Neighbours&) const = default;
+  };
+
+  // The top of the widest tree in which it has been opened. Empty if there is none.
+  std::string TreeOf(const ArrayEntry& array, bool as_published) const {
+    const int levels = Find(array.id(), as_published).opened_levels();
+    std::string top = levels > 1 ? ParentOf(array.spec.name) : "";
+    for (int level = 2; level < levels && top.contains('/'); ++level) top = ParentOf(top);
+    return top;
+  }
+
   // A client that has one variable from before this record must not get another from after it, even
   // in steps that were not served. Its opening has noted all published steps that it can ask for.
-  void GuardOthersIn(const std::string& group, bool as_published, std::uint64_t until) {
-    state_.catalog->ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
+  void Guard(const Neighbours& neighbours) {
+    const auto& [group, is_tree, as_published, until] = neighbours;
+    const auto levels = is_tree ? std::nullopt : std::optional(1);
+    state_.catalog->ForEachBelow(group, nullptr, levels, [&](const NamedEntry& entry) {
       if (!entry.array) return true;
       const ArrayEntry& array = *entry.array;
+      if (is_tree && TreeOf(array, as_published).empty()) return true;
       if (as_published && !array.steps.late && !array.published.runs().empty()) return true;
       const View& old = Find(array.id(), as_published);
       const std::int64_t length = array.spec.shape[array.layout->order_dim];
@@ -244,7 +278,12 @@ void NoteChangedCells(LogState& state, const Catalog& before, const pb::Change& 
     if (!state.write_marks.contains(id)) continue;
     const auto old = before.Find(id);
     const auto now = state.catalog->Find(id);
-    if (old && now) NoteEdit(marker, edit, *old, *now);
+    if (!old || !now) continue;
+    NoteEdit(marker, edit, *old, *now);
+    if (state.level >= Level::kRelease06 && edit.has_set_attributes() &&
+        MeaningOf(old->attributes.Unpack()) != MeaningOf(now->attributes.Unpack())) {
+      marker.ChangeMeaning(id);
+    }
   }
   std::move(marker).Install();
 }

@@ -10,6 +10,7 @@ import os
 import threading
 import time
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import replace
 
 from upwell._catalog import join
@@ -112,6 +113,22 @@ def _opener(frozen: Session, group: str, kind: str) -> tuple[threading.Lock, lis
     return threading.Lock(), []
 
 
+@contextlib.contextmanager
+def whole(session: Session, group: str) -> Iterator[None]:
+    """Guards the opening of a snapshot's view, all of whose indices would shift without a part."""
+
+    def check() -> None:
+        if session.snapshot and session.list(group).lacks_moved:
+            raise PermissionDenied(
+                f"part of {group!r} has been moved out of your reach since this snapshot, "
+                "so its view cannot be shown; ask /current for that of the present"
+            )
+
+    check()
+    yield
+    check()
+
+
 def _posed(live: Session, address: Address) -> Session:
     frozen = _snapshot(live, str(address.snapshot))
     group, kind = _group_in(frozen, address), str(address.view)
@@ -119,7 +136,10 @@ def _posed(live: Session, address: Address) -> Session:
         return frozen  # They open the view themselves.
     lock, known = _opener(frozen, group, kind)
     with lock:
-        known[:] = known or [posing(frozen, group, kind)]
+        if not known:
+            with whole(frozen, group):
+                posed = posing(frozen, group, kind)
+            known.append(posed)
     return known[0]
 
 

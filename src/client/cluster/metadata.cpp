@@ -40,6 +40,7 @@ Task<Result<pb::DescribeResponse>> AskForAllPages(Client& client, pb::DescribeRe
       whole.mutable_catalog()->MergeFrom(page.catalog());
       whole.mutable_catalog()->set_reused_at(reused_at);
       whole.mutable_write_marks()->MergeFrom(page.write_marks());
+      if (page.lacks_moved()) whole.set_lacks_moved(true);
     } else {
       whole = std::move(page);
     }
@@ -92,7 +93,8 @@ Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) 
   UPWELL_CO_LET(catalog, Decode(response.catalog()));
   std::map<ArrayId, WriteInfo> writes;
   const auto info_of = [](const pb::WriteMarks::View& view) {
-    return ServedInfo{StepsServedIn(view).Ranges(), view.changed_at(), view.former_until()};
+    return ServedInfo{StepsServedIn(view).Ranges(), view.changed_at(), view.former_until(),
+                      view.opened_levels()};
   };
   for (const pb::WriteMarks& marks : response.write_marks()) {
     writes[ArrayId{marks.array()}] = {.as_of = response.position(),
@@ -105,7 +107,8 @@ Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) 
                         response.catalog().reused_at(),
                         std::move(writes),
                         response.snapshot_id(),
-                        response.life()};
+                        response.life(),
+                        response.lacks_moved()};
 }
 
 std::shared_ptr<Reader> OpenListed(Client& client, const ListedArray& array) {
@@ -161,6 +164,7 @@ Task<Result<Listing>> List(Client& client, std::string name, std::optional<Snaps
   Listing listing;
   listing.reused_at = found.reused_at;
   listing.life = found.life;
+  listing.lacks_moved = found.lacks_moved;
   for (const auto& [array_name, id] : found.catalog.names) {
     ArrayInfo& info = listing.arrays.emplace_back(InfoOf(*found.catalog.Find(id)));
     info.listed = std::make_shared<ListedArray>(found.catalog.Find(id), found.as_of, snapshot);

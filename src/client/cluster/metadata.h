@@ -27,6 +27,7 @@ struct Description {
   std::map<ArrayId, WriteInfo> writes = {};
   std::uint64_t snapshot_id = 0;  // As in `DescribeResponse`.
   std::uint64_t life = 0;         // As in `Listing`.
+  bool lacks_moved = false;       // As in `Listing`.
 };
 Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request);
 

@@ -148,6 +148,7 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
     ListingPage page = co_await List(std::move(job));
     listing = std::move(page.entries);
     *answer.message.mutable_write_marks() = std::move(page.write_marks);
+    answer.message.set_lacks_moved(page.lacks_moved);
     if (page.next) {
       listed_.Keep(catalog, Now());
       answer.message.mutable_next_page()->set_catalog_digest(catalog->digest());

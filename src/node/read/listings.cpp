@@ -51,6 +51,7 @@ std::optional<ListingPage> ListingJob::Run(std::int64_t max_bytes) const {
     const std::uint64_t id = entry.array ? Raw(entry.array->id()) : GroupIdIn(*entry.group);
     const bool may_read =
         rights.MayRead(snapshot ? catalog->LatestName(id, entry.name) : entry.name);
+    if (snapshot && !may_read && rights.MayRead(entry.name)) page.lacks_moved = true;
     if (entry.array) {
       if (may_read && takes(bytes)) {
         writer->Add(*entry.array);

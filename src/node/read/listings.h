@@ -15,6 +15,7 @@ struct ListingPage {
   pb::Catalog entries;
   google::protobuf::RepeatedPtrField<pb::WriteMarks> write_marks;
   std::optional<std::uint64_t> next;  // The next page's `entries_before`, if there is one.
+  bool lacks_moved = false;           // As in `Listing`.
 };
 
 // It owns all that it reads, so another thread may run it.
