@@ -168,6 +168,9 @@ struct NoteServed {
   std::int64_t start = 0;
   std::int64_t stop = 0;
   bool as_published = false;
+  // Zero for a read. One if a client has opened it, alone or with its group. In a tree of groups,
+  // the parts of its name from the tree's own last part on.
+  int opened_levels = 0;
 };
 
 }  // namespace edit

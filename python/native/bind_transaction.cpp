@@ -92,7 +92,7 @@ void BindTransaction(nb::module_& module) {
       .def("finish", AddEdit<edit::Finish, Name>)
       .def("watch", AddEdit<edit::Watch, Id, std::uint64_t>)
       .def("expect_unwritten", AddEdit<edit::ExpectUnwritten, Id, std::uint64_t>)
-      .def("note_served", AddEdit<edit::NoteServed, Id, Step, Step, bool>)
+      .def("note_served", AddEdit<edit::NoteServed, Id, Step, Step, bool, int>)
       .def("add_ticket", [](Transaction& self,
                             const nb::bytes& ticket) { self.tickets.push_back(FromBytes(ticket)); })
       .def("shapes_in_tickets", [](const Transaction& self) { return ShapesIn(self.tickets); })

@@ -175,17 +175,22 @@ def test_a_tile_shows_the_latest_date_in_whatever_order_they_came(store, shown, 
     assert values_in(drawn()) == [7]
 
 
-def test_cells_that_other_protocols_have_missing_are_missing(
-    store, server, shown, series, drawn, tmp_path
-):
-    level([0, 0]).drop_vars("sst").to_netcdf(path := tmp_path / "packed.nc")
+def import_packed(store, name, path, day="2027-01-05", scale=0.5):
+    """In its second step, `sst` is out of range and `ice` is unwritten."""
+    level([0, 0], pd.date_range(day, periods=2)).drop_vars("sst").to_netcdf(path)
     with netCDF4.Dataset(path, "a") as file:
         for own, more in (("sst", {"valid_range": np.int16([0, 50])}), ("ice", {})):
             variable = file.createVariable(own, "i2", ("time", "lat", "lon"))
-            variable.setncatts({"scale_factor": 0.5} | more)
+            variable.setncatts({"scale_factor": scale} | more)
             variable[0] = 3
         file["sst"][1] = 900
-    upwell.import_files(path, store, shown)
+    upwell.import_files(path, store, name)
+
+
+def test_cells_that_other_protocols_have_missing_are_missing(
+    store, server, shown, series, drawn, tmp_path
+):
+    import_packed(store, shown, tmp_path / "packed.nc")
     for own in ("sst", "ice"):
         assert_array_equal(server.zarr(f"/zarr/{shown}/{own}")[:, 0, 0], [3, np.nan])
         assert_array_equal(table(series())[own], [3, np.nan])
@@ -313,3 +318,16 @@ def test_the_first_tiles_share_one_search_tree(store, name, monkeypatch):
     with ThreadPoolExecutor(8) as pool:
         assert all(pool.map(lambda path: answer_of(tiles, store, path, "variables=sst"), paths))
     assert len(built) == 1
+
+
+@pytest.mark.parametrize("second_scale", [0.5, 0.25])
+def test_a_view_has_the_cells_missing_that_its_cycles_have(
+    store, server, shown, series, tmp_path, second_scale
+):
+    store.create_group(shown).set_cycles("%Y-%m-%d")
+    for day, scale in (("2027-01-05", 0.5), ("2027-01-07", second_scale)):
+        import_packed(store, f"{shown}/{day}", tmp_path / f"{day}.nc", day, scale)
+    best = server.zarr(server.current(f"/best/zarr/{shown}"))
+    for own in ("sst", "ice"):
+        assert_array_equal(table(series())[own], [3, np.nan] * 2)
+        assert_array_equal(best[own][:, 0, 0], [3, np.nan] * 2)

@@ -387,3 +387,40 @@ def test_a_request_lists_once_while_the_log_rests_and_still_sees_a_write(
 def _address_and_constraint(key):
     path, _, constraint = key.partition("?")
     return Address.parse(path), constraint
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+@pytest.mark.parametrize(
+    ("array", "key", "value"),
+    [("time", "calendar", "360_day"), ("v", "missing_value", 7), ("v", "units", "K")],
+)
+def test_an_added_meaning_ends_only_an_address_that_was_opened(
+    server, store, name, array, key, value, is_written
+):
+    for group, is_opened in (("unread", False), ("opened", True)):
+        run = new_run(store, f"{name}/{group}", 1)
+        if is_written:
+            run["time"][0] = run["v"][0] = 7
+        paths = [f"/zarr/{name}/{group}/zarr.json", f"/dap/{name}/{group}.das"]
+        if is_opened:
+            assert server.get(paths[0])[0] == 200
+        run[array].attrs["comment"] = "This one means nothing to a program."
+        assert server.current(f"/zarr/{name}/{group}") == f"/zarr/{name}/{group}"
+        run[array].attrs[key] = value
+        assert [server.get(path)[0] for path in paths] == [410 if is_opened else 200] * 2
+
+
+@pytest.mark.parametrize("is_one_tree", [False, True])
+def test_groups_of_one_tree_are_not_given_from_two_versions(server, store, name, is_one_tree):
+    paths = ["ocean", "land/ice"]
+    runs = [new_run(store, f"{name}/{path}", 1) for path in paths]
+    if is_one_tree:
+        tree = server.zarr(f"/zarr/{name}")
+        ocean, ice = (tree[path] for path in paths)
+    else:
+        ocean, ice = (server.zarr(f"/zarr/{name}/{path}") for path in paths)
+    assert ocean["v"][0, 0] == 0
+    for run in runs:
+        run["v"][0] = 1
+    with pytest.raises(Exception, match="410") if is_one_tree else contextlib.nullcontext():
+        assert ice["v"][0, 0] == 1

@@ -18,6 +18,8 @@ from upwell.errors import InvalidArgument, NotFound, OutOfRange, Unavailable
 MAX_NOTES_PER_COMMIT = 100  # A reader's change may take 4 KiB.
 MAX_RUNS_AT_OPENING = 8  # Of one array. Earlier ones are joined.
 
+_Note = tuple[int, int, int, bool, int]  # As in `edit::NoteServed`.
+
 
 def _writes(info: _native.ArrayInfo) -> _native.WriteInfo:
     if info.writes is None:
@@ -98,29 +100,44 @@ class Shown:
         return [range(steps[0], steps[-1] + 1)] if steps else []
 
 
-def note_served(query: Query, given: Iterable[tuple[_native.ArrayInfo, list[range]]]) -> bool:
-    """Call before the steps are read, and after `check_unchanged` with the same listing. Gives
-    whether any were new. They may then have changed unseen, so the listing is of no more use."""
-    if query.address.snapshot is not None:
-        return False
-    notes = [
-        (info.id, steps.start, steps.stop, query.address.published)
-        for info, runs in given
-        for steps in runs
-        if steps and not _covers(_served(query.address, info).steps, steps)
-    ]
+def _new_notes(
+    address: Address, info: _native.ArrayInfo, runs: list[range], opened_levels: int
+) -> list[_Note]:
+    known = _served(address, info)
+    new = [steps for steps in runs if steps and not _covers(known.steps, steps)]
+    new = new or [range(0)] * (opened_levels > known.opened_levels)
+    return [(info.id, steps.start, steps.stop, address.published, opened_levels) for steps in new]
+
+
+def _commit(query: Query, notes: list[_Note]) -> None:
     for first in range(0, len(notes), MAX_NOTES_PER_COMMIT):
         query.check_may_commit()
         change = _native.Transaction()
         for note in notes[first : first + MAX_NOTES_PER_COMMIT]:
             change.note_served(*note)
         query.session.client.commit(change)
+
+
+def note_served(query: Query, given: Iterable[tuple[_native.ArrayInfo, list[range]]]) -> bool:
+    """Call before the steps are read, and after `check_unchanged` with the same listing. Gives
+    whether any were new. They may then have changed unseen, so the listing is of no more use."""
+    if query.address.snapshot is not None:
+        return False
+    notes = [note for info, runs in given for note in _new_notes(query.address, info, runs, 0)]
+    _commit(query, notes)
     return bool(notes)
 
 
-def note_opened(query: Query, arrays: Iterable[Shown]) -> None:
+def note_opened(query: Query, arrays: Iterable[Shown], tree: str | None = None) -> None:
+    """`tree` is the group that was opened, if the arrays lie in several below it."""
+    if query.address.snapshot is not None:
+        return
+    notes = []
+    for one in arrays:
+        levels = 1 + (one.info.spec.name.removeprefix(tree).count("/") if tree else 0)
+        notes += _new_notes(query.address, one.info, one.settled(), levels)
     with contextlib.suppress(NotFound):  # One has gone since the listing, which ends the address.
-        note_served(query, ((one.info, one.settled()) for one in arrays))
+        _commit(query, notes)
 
 
 def _arrays(query: Query, address: Address, found: Contents) -> Iterator[_native.ArrayInfo]:

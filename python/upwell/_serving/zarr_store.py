@@ -186,7 +186,8 @@ def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str
         zarr_target.check_name(path)
         if path.rpartition("/")[2] in _DOCUMENTS:
             raise InvalidArgument(f"Zarr cannot hold the name {path!r}; rename it")
-    note_opened(query, shown)
+    is_tree = sum(bool(group.arrays) for group in groups.values()) > 1
+    note_opened(query, shown, top.name if is_tree else None)
     return {_spelled(path): documents for path, documents in found.items()}
 
 

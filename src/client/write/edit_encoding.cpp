@@ -133,6 +133,7 @@ Status EncodeKind(const edit::NoteServed& edit, pb::Edit& out) {
   steps.set_start(edit.start);
   steps.set_stop(edit.stop);
   steps.set_as_published(edit.as_published);
+  steps.set_opened_levels(edit.opened_levels);
   return {};
 }
 

@@ -215,6 +215,7 @@ class RecordMaker {
         edit.mutable_note_served()->set_start(Mostly(Below(8)));
         edit.mutable_note_served()->set_stop(Mostly(Below(9)));
         edit.mutable_note_served()->set_as_published(Below(2) == 0);
+        edit.mutable_note_served()->set_opened_levels(static_cast<int>(Below(5)));
         return edit.mutable_note_served()->set_array(Array());
       case pb::Edit::kWatch:
         edit.mutable_watch()->set_key(Below(2));
