@@ -6,8 +6,8 @@
 #include <set>
 
 #include "base/limits.h"
-#include "grid/meaning.h"
 #include "log/catalog_rules.h"
+#include "log/reused_names.h"
 #include "log/step_rules.h"
 
 namespace upwell {
@@ -280,8 +280,9 @@ void NoteChangedCells(LogState& state, const Catalog& before, const pb::Change& 
     const auto now = state.catalog->Find(id);
     if (!old || !now) continue;
     NoteEdit(marker, edit, *old, *now);
+    // Seen backwards, an attribute that was added is one that was lost.
     if (state.level >= Level::kRelease06 && edit.has_set_attributes() &&
-        MeaningOf(old->attributes.Unpack()) != MeaningOf(now->attributes.Unpack())) {
+        ChangesMeaning(*now, *old)) {
       marker.ChangeMeaning(id);
     }
   }

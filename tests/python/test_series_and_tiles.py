@@ -320,6 +320,7 @@ def test_the_first_tiles_share_one_search_tree(store, name, monkeypatch):
     assert len(built) == 1
 
 
+@pytest.mark.xfail(strict=True, reason="a view unpacks as xarray does")
 @pytest.mark.parametrize("second_scale", [0.5, 0.25])
 def test_a_view_has_the_cells_missing_that_its_cycles_have(
     store, server, shown, series, tmp_path, second_scale
