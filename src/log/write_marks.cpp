@@ -145,7 +145,7 @@ class Marker {
   std::string TreeOf(const ArrayEntry& array, bool as_published) const {
     const int levels = Find(array.id(), as_published).opened_levels();
     std::string top = levels > 1 ? ParentOf(array.spec.name) : "";
-    for (int level = 2; level < levels && top.contains('/'); ++level) top = ParentOf(top);
+    for (int level = 2; level < levels && !ParentOf(top).empty(); ++level) top = ParentOf(top);
     return top;
   }
 
