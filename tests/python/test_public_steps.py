@@ -108,6 +108,9 @@ def test_netcdf_is_asked_for_its_token_where_that_would_help(store, server, show
     store[shown].snapshot(issued := shown.replace("/", "-"))
     with server.netcdf(f"/dap/{shown}/below") as file:
         assert file["gauge"][:].tolist() == [7, 8]
+    store.create_array(f"{shown}/unpublished/v", 2, "f4", dims="time")[:] = 1
+    with server.netcdf(f"/dap/{shown}/unpublished") as file:
+        assert file["v"][:].tolist() == [1, 1]
     for prefix in ("", f"/snapshots/{issued}"):
         with server.netcdf(f"{prefix}/dap/{shown}") as file:
             assert (file["large"][:] == 1).all()

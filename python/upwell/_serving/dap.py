@@ -39,6 +39,7 @@ from upwell.errors import (
     LimitExceeded,
     NotFound,
     OutOfRange,
+    PermissionDenied,
     ShapeChanged,
 )
 
