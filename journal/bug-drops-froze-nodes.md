@@ -5,7 +5,7 @@
 **Cause.** Several loops visited every moment or every former entry, for each chunk or name. Nothing compared those entries with `memory`.
 
 **Fix.** Between two reverts an array only grows and drops, so `FindReadable` bisects its entries. The archive's sweep leaps to the next view that may see a chunk. A read in a snapshot, a listing
-in a moment, and the search for a name's newest viewer each take a few look-ups. With those we left the caches' sweeps to yield by count.
+in a moment, and the search for a name's newest viewer each take a few look-ups. The disk cache's sweep also yields by time.
 
 A node tells the log its `memory` once history takes a twelfth of it. From a sixth on, moments of successive drops are joined, if the earlier has all the steps. So the cells can still be
 brought back. From a third on, the top-level name that holds the most loses its oldest. That name also pays for the limit of 10,000. `status` and the audit say so.
@@ -18,4 +18,4 @@ And each shard's write-back held its own views of 10,000 moments, so they share 
 
 **Tests.** `tests/cluster/test_history_cost.py`, and three in `moments_test.cpp`. `AnySnapshotOrMoment.*` compare each new search with a look at every snapshot. No test times them.
 
-**Cost.** A time between joined drops is refused. A delete of more arrays than fit a third of `memory`, about 55,000 at the default, can be undone only until the next moment. A large purge is several commits, and a client of 0.5.0 still sends it as one.
+**Cost.** A time between joined drops is refused. Deletes of more than about 55,000 arrays a day shorten history at the default `memory`. At first one such delete lost its undo with the next moment, so the largest change does not count. A large purge is several commits, and a client of 0.5.0 still sends it as one.

@@ -111,6 +111,10 @@ std::int64_t CatalogHistory::CountWithin(const std::string& name) const {
   return before(name + '\0') - before(name) + before(name + char{'/' + 1}) - before(name + '/');
 }
 
+std::int64_t CatalogHistory::CountEndedAt(Version until) const {
+  return by_until_.CountBefore({After(until), ""}) - by_until_.CountBefore({until, ""});
+}
+
 void CatalogHistory::Add(FormerEntry former) {
   const auto entry = std::make_shared<const FormerEntry>(std::move(former));
   charge_bytes_ += ChargeFor(*entry);

@@ -60,6 +60,16 @@ HistoryWeight WeighHistory(const Catalog& catalog) {
   return weight;
 }
 
+// That of the one change which left the most. A large delete or rename takes hardly more memory
+// than its arrays did before, and is just what must be undone.
+std::int64_t BytesOfLargestChange(const Catalog& catalog) {
+  const CatalogHistory& history = catalog.history();
+  std::int64_t most = 0;
+  for (const auto& [key, moment] : catalog.moments())
+    most = std::max(most, history.CountEndedAt(Version{Raw(moment->version) + 1}));
+  return most * (ResidentBytesOfHistory(catalog) / history.CountWithin(""));
+}
+
 // The moment before each has the cells that it met, if that has their steps at all.
 std::vector<std::size_t> PlacesOfJoinableDrops(const std::vector<MomentPtr>& moments) {
   const auto leaves_cells = [](const MomentPtr& moment) {
@@ -87,7 +97,7 @@ bool FitMemory(const MomentBook& book, std::int64_t share_bytes) {
     const std::vector<MomentPtr> moments = MomentsOfSubject(catalog, oldest->subject);
     if (const std::vector<std::size_t> places = PlacesOfJoinableDrops(moments); !places.empty()) {
       book.JoinOne(catalog, moments, places);
-    } else if (bytes > 2 * share_bytes) {
+    } else if (bytes - BytesOfLargestChange(catalog) > 2 * share_bytes) {
       book.GiveWay(oldest, oldest->subject, pb::HistorySetting::MEMORY);
     } else {
       break;

@@ -31,6 +31,7 @@ constexpr std::size_t kMovesInFlight = 8;
 
 // A turn of a walk over all blocks takes under a millisecond.
 constexpr std::size_t kVisitsPerTurn = 8192;
+constexpr Duration kLongestWalkTurn = 10ms;  // For a visitor that is slow.
 constexpr std::size_t kVisitsPerDrop = 32;
 // After passing over this many victims that await parity, a put gives up.
 constexpr int kMaxPassedOver = 64;
@@ -136,14 +137,16 @@ struct DiskCache::State {
 
 Task<> DiskCache::State::Visit(std::function<bool(ChunkKey, const CachedBlock&)> visit) {
   std::size_t work = 0;
+  MonotonicTime began = Now();
   for (auto entry = entries.begin(); entry != entries.end();) {
     const ChunkKey chunk = entry->first;
     const bool dropped = visit(chunk, entry->second.block);
     work += dropped ? kVisitsPerDrop : 1;
-    const bool pauses = work >= kVisitsPerTurn;
+    const bool pauses = work >= kVisitsPerTurn || Now() - began > kLongestWalkTurn;
     if (pauses) {
       work = 0;
       co_await Yield();
+      began = Now();
     }
     entry = dropped || pauses ? entries.upper_bound(chunk) : std::next(entry);
   }

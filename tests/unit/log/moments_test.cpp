@@ -165,6 +165,18 @@ TEST_F(Moments, TheSubjectThatHasTheMostGivesWay) {
   EXPECT_EQ(All().front()->subject, "precious");
 }
 
+TEST_F(Moments, OneLargeDeleteIsKeptWhateverTheMemory) {
+  pb::Edit edit;
+  edit.mutable_history()->mutable_memory()->set_member(Raw(log_.state().members.begin()->first));
+  edit.mutable_history()->mutable_memory()->set_bytes(600 * kKiB);
+  ASSERT_TRUE(Edit(edit).ok());
+  for (int i = 0; i < 1000; ++i) log_.Create(fmt::format("vast/a{}", i), 1);
+  edit.set_remove("vast");
+  ASSERT_TRUE(Edit(edit).ok());
+  CreateAndDelete("small");
+  EXPECT_EQ(All().size(), 2);
+}
+
 TEST_F(Moments, ALargePurgeGoesInSlicesThatLeaveNothingUnseen) {
   std::vector<ArrayId> arrays(300);
   for (std::size_t i = 0; i < arrays.size(); ++i)
