@@ -15,6 +15,8 @@ Trying ten times the pace, and nodes of 8 GiB, showed two more faults. One purge
 And each shard's write-back held its own views of 10,000 moments, so they share them.
 
 **Measured** on a busy machine, with the tester's scripts: the other user's longest call took 0.6 s after 8,640 drops, with no expulsion. Nodes peaked at 178 MiB after the 858 drops of the group that fitted in its 70 s.
+With slices, the purge of 390,000 entries held the other user for 1.9 s. That was at a load of 240 on 32 cores, and one node was expelled at some point of the run; we do not know why.
+With shared views, nodes peaked at 127 MiB with 8,600 moments, against 291 with 10,000 before.
 
 **Tests.** `tests/cluster/test_history_cost.py`, and three in `moments_test.cpp`. `AnySnapshotOrMoment.*` compare each new search with a look at every snapshot. No test times them.
 

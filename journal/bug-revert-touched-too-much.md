@@ -9,4 +9,14 @@ Nodes cut strided boxes for the client, since one of 0.5.0 would cut them out of
 
 **Tests.** `tests/python/test_history_regions.py`.
 
+**Cost**, together with that of joining the boxes of partly written steps. These are seconds through Python, in turn, on a machine so busy that it would hide a small difference.
+
+| | 0.5.0 | With the fixes |
+| --- | --- | --- |
+| 3,000 tiles in random order, one commit each | 3.12, 2.71, 3.30 | 3.17, 3.34, 3.33 |
+| Three commits of 3,000 such tiles | 1.06, 1.23, 0.73 | 1.09, 1.14, 1.04 |
+| 3,000 overwrites of scattered cells | 3.23, 3.56, 3.36 | 2.89, 3.42, 3.11 |
+
+The tiles took no moment.
+
 **Left.** Past those numbers, scattered writes are still joined into hulls. Exact lists would have no bound in the log's state, and comparing cells would read the whole hull.
