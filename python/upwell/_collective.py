@@ -3,8 +3,11 @@
 import atexit
 import contextlib
 import functools
+import itertools
 import os
 import sys
+import threading
+from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, Self
@@ -86,9 +89,9 @@ class Collective:
     def __init__(
         self, session: Session, key: str, rank: int, ranks: int, *, broadcast: bool
     ) -> None:
-        self._session, self._number = session, -1  # Of the last write.
+        self._session, self._numbers = session, itertools.count()
         self._place = _native.RankPart.join(session.writer(), key, rank, ranks, broadcast)
-        self._spares: list[NDArray[Any]] = []
+        self._spares = deque[tuple[Future[None], list[NDArray[Any]]]](maxlen=1)
         self._start_thread()
 
     def _start_thread(self) -> None:
@@ -97,34 +100,49 @@ class Collective:
         self._thread = ThreadPoolExecutor(1, "upwell-collective")
         self._thread.submit(int).result()  # Or the first write would wait for the thread to start.
         self._started: Future[None] | None = None
+        self._turn = threading.RLock()
+        # A thread must hear of its own write's failure, even if another has heard of it first.
+        self._own = threading.local()
 
     def _follow_fork(self) -> None:
         """A child has neither its parent's thread nor the write that was under way."""
         if self._process != os.getpid():
             self._start_thread()
 
+    def _take_spares(self) -> list[NDArray[Any]]:
+        """Only one part gets the last write's buffers, and only once that has ended."""
+        try:
+            write, buffers = self._spares.pop()
+        except IndexError:
+            return []
+        return buffers if self._process == os.getpid() and write.done() else []
+
     @contextlib.contextmanager
     def part(self) -> Iterator[Transaction]:
         """Collects this rank's changes, and starts to commit them when the `with` block ends.
 
         One write is under way at a time, so that first waits for the last. If the last failed, or
-        the block raises, this write fails on all ranks.
+        the block raises, this write fails on all ranks. The ranks' parts are matched in the order
+        in which their blocks end.
         """
-        share = _RankPart(self._session, [] if self.busy else self._spares)
-        self._number += 1
-        try:
-            yield share
-            self.wait()
-        except BaseException:
-            with contextlib.suppress(Error):
-                self._commit(self._number, None)
-            raise
-        finally:
-            steps, share._steps = share._steps, None
-        self._spares = share.buffers
-        self._started = self._thread.submit(self._commit, self._number, steps)
-        _unheard.add(self._started)
-        self._started.add_done_callback(_forget_if_saved)
+        share = _RankPart(self._session, self._take_spares())
+        with contextlib.ExitStack() as turn:
+            try:
+                yield share
+                self._follow_fork()
+                turn.enter_context(self._turn)
+                self.wait()
+            except BaseException:
+                with contextlib.suppress(Error):
+                    self._commit(next(self._numbers), None)
+                raise
+            finally:
+                steps, share._steps = share._steps, None
+            write = self._thread.submit(self._commit, next(self._numbers), steps)
+            self._started = self._own.write = write
+            self._spares.append((write, share.buffers))
+            _unheard.add(write)
+            write.add_done_callback(_forget_if_saved)
 
     def _commit(
         self, number: int, steps: list[Callable[[Draft], object]] | None, timed_out: bool = False
@@ -146,16 +164,19 @@ class Collective:
     def busy(self) -> bool:
         """Whether `wait` would block."""
         self._follow_fork()
-        return self._started is not None and not self._started.done()
+        return (write := self._started) is not None and not write.done()
 
     def wait(self) -> None:
         """Returns once the last write is saved for all ranks, or raises its failure."""
         self._follow_fork()
-        if self._started is not None:
-            self._started.exception()  # An interrupt here leaves it to be waited for again.
-            started, self._started = self._started, None
-            _unheard.discard(started)
-            started.result()
+        with self._turn:
+            writes = [w for w in (getattr(self._own, "write", None), self._started) if w]
+            for write in writes:
+                write.exception()  # An interrupt here leaves it to be waited for again.
+            self._started = self._own.write = None
+            for write in writes:
+                _unheard.discard(write)
+                write.result()
 
     def close(self) -> None:
         """As `wait`. If a program does neither, a failure makes its exit status 1."""

@@ -68,7 +68,9 @@ class Values:
                 return items
             cells = np.asarray(items)
             has_integers = any(issubclass(kind, int | np.integer) for kind in kinds)
-            if not (has_integers and cells.dtype.kind in "fc"):  # Or they may have been rounded.
+            may_wrap = cells.dtype.kind in "Mm" and len({np.asarray(i).dtype for i in items}) > 1
+            may_round = has_integers and cells.dtype.kind in "fc"
+            if not (may_round or may_wrap):
                 return self._cast(cells)
         converted = [self._convert(item) for item in items]
         return np.array(converted, self._spec.dtype) if self._exact else converted

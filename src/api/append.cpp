@@ -143,6 +143,21 @@ class AppendPlanner {
     return condition;
   }
 
+  // For a given step. Others may grow a variable and write their share of the step, but nobody may
+  // label or withdraw it, or its cells could be those of another time.
+  edit::ExpectShape NotOvertaken(const SeriesArray& array, const Range& steps,
+                                 bool relabels) const {
+    edit::ExpectShape condition = SameShape(array, steps);
+    if (&array != coordinate_) {
+      if (!relabels) condition.restarts = array.info->restarts;
+    } else if (array.has_steps()) {
+      condition.judged_steps = steps;
+      condition.untouched =
+          UntouchedSteps(RangeSet::Of(array.info->unwritten), array.rewritten, steps);
+    }
+    return condition;
+  }
+
   // An index comes first. Of other times, the one that a forecast is valid for varies most.
   static bool DatesBetter(const SeriesArray& array, const SeriesArray& than) {
     return than.is_other_time &&
@@ -390,6 +405,8 @@ class AppendPlanner {
       const SeriesArray& leader = *std::ranges::max_element(arrays_, {}, &SeriesArray::decides);
       conditions.emplace_back(SameShape(leader, steps));
       conditions.emplace_back(Condition(array, steps));
+    } else if (new_.step && (array.decides || &array == coordinate_)) {
+      conditions.emplace_back(NotOvertaken(array, steps, relabels));
     }
     if (array.shape[array.axis] < steps.stop) {
       edit::Resize resize{id, std::vector<std::int64_t>(array.shape.size(), -1)};

@@ -1,9 +1,13 @@
 #include "api/step_labels.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <limits>
 #include <set>
+#include <type_traits>
 
 #include "api/coding.h"
 #include "base/range_set.h"
@@ -11,6 +15,7 @@
 #include "base/status.h"
 #include "client/cluster/metadata.h"
 #include "client/read/read.h"
+#include "grid/attribute_text.h"
 #include "grid/cell_types.h"
 #include "grid/labels.h"
 #include "log/catalog_rules.h"
@@ -31,6 +36,29 @@ Reduction CodingOf(const ArraySpec& coordinate) {
 std::int64_t LabelBytes(const ArrayInfo& coordinate) {
   const std::vector<std::int64_t>& shape = coordinate.spec.shape;
   return coordinate.cell_bytes * (shape.size() == 2 ? shape[1] : 1);
+}
+
+// Zero unless it counts days, hours or minutes, of which a float cannot hold every second.
+int SecondsPerUnit(const ArraySpec& coordinate) {
+  const std::string units = absl::AsciiStrToLower(TextOf(coordinate.attributes, "units"));
+  if (units.starts_with("day")) return 86400;
+  if (units.starts_with("hour")) return 3600;
+  return units.starts_with("minute") ? 60 : 0;
+}
+
+// A float that is as near to a whole second as its type can come is that second, as in Python's
+// `Clock.ticks`.
+template <typename Number>
+long double MeantBy(Number count, int seconds_per_unit) {
+  const auto exact = static_cast<long double>(count);
+  if constexpr (std::is_same_v<Number, float> || std::is_same_v<Number, double>) {
+    if (seconds_per_unit == 0) return exact;
+    const long double whole = std::round(exact * seconds_per_unit) / seconds_per_unit;
+    const Number size = std::abs(count);
+    const Number slack = std::nextafter(size, std::numeric_limits<Number>::infinity()) - size;
+    if (std::abs(whole - exact) <= slack) return whole;
+  }
+  return exact;
 }
 
 // A variable may have withdrawn a step whose label is still published.
@@ -126,10 +154,11 @@ std::vector<StepLabel> ParseLabels(const ArrayInfo& coordinate, std::span<const 
   const auto is_marker = [&](std::size_t step) {
     return std::ranges::count(coding.missing, cell(step)) > 0;
   };
+  const int seconds_per_unit = SecondsPerUnit(coordinate.spec);
   const bool are_numbers = WithCellType(coding.dtype, [&](auto value) {
     for (std::size_t step = 0; step < labels.size(); ++step) {
       std::memcpy(&value, &cells[step * width], sizeof value);
-      const auto number = static_cast<long double>(value);
+      const long double number = MeantBy(value, seconds_per_unit);
       if (!std::isnan(number) && !is_marker(step)) labels[step] = number;
     }
   });
@@ -154,7 +183,11 @@ Result<bool> FollowManyLabels(const Cluster& cluster, const ArrayInfo& coordinat
       .statistic = Statistic::kMax, .over = {0}, .decode = false, .dtype = dtype};
   UPWELL_LET(found, array.Reduce(Box{{0, length}}, greatest));
   const long double first = std::get<long double>(given.front());
-  if (found.integers.empty()) return first > found.values[0];
+  if (found.integers.empty()) {
+    const int unit = SecondsPerUnit(coordinate.spec);
+    return first > (dtype == "float32" ? MeantBy(static_cast<float>(found.values[0]), unit)
+                                       : MeantBy(found.values[0], unit));
+  }
   return dtype.starts_with('u') ? first > static_cast<std::uint64_t>(found.integers[0])
                                 : first > found.integers[0];
 }

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -19,7 +20,7 @@ namespace {
 constexpr int kMaxNumberDepth = 16;
 
 // From JSON as python/upwell/_attributes.py writes it.
-void CollectNumbers(const nlohmann::json& value, AttributeNumbers& numbers, int depth = 0) {
+void CollectNumbers(const nlohmann::json& value, Level level, AttributeNumbers& numbers, int depth = 0) {
   if (depth > kMaxNumberDepth) return;
   if (value.is_number_unsigned()) {
     numbers.push_back(value.get<std::uint64_t>());
@@ -28,37 +29,49 @@ void CollectNumbers(const nlohmann::json& value, AttributeNumbers& numbers, int 
   } else if (value.is_number_float()) {
     numbers.push_back(value.get<double>());
   } else if (value.is_array()) {
-    for (const auto& item : value) CollectNumbers(item, numbers, depth + 1);
+    for (const auto& item : value) CollectNumbers(item, level, numbers, depth + 1);
   } else if (value.contains("value")) {
-    CollectNumbers(value["value"], numbers, depth + 1);
+    CollectNumbers(value["value"], level, numbers, depth + 1);
   } else if (value.contains("hex") && value["hex"].is_string() && value.contains("dtype")) {
     const std::string hex = value["hex"].get<std::string>();
     if (!std::ranges::all_of(hex, absl::ascii_isxdigit)) return;
-    const std::string bytes = absl::HexStringToBytes(hex);
-    const auto add = [&]<typename Float>(Float number) {
+    std::string bytes = absl::HexStringToBytes(hex);
+    const auto add = [&]<typename Float>(const std::string& type, Float number) {
+      const bool is_big = level >= Level::kRelease06 && value["dtype"] == ">" + type;
+      if (!is_big && value["dtype"] != "<" + type) return;
       for (std::size_t at = 0; at + sizeof number <= bytes.size(); at += sizeof number) {
+        if (is_big) std::reverse(&bytes[at], &bytes[at] + sizeof number);
         std::memcpy(&number, &bytes[at], sizeof number);
         numbers.push_back(number);
       }
     };
-    if (value["dtype"] == "<f2") add(_Float16{});
-    if (value["dtype"] == "<f4") add(float{});
-    if (value["dtype"] == "<f8") add(double{});
+    add("f2", _Float16{});
+    add("f4", float{});
+    add("f8", double{});
   }
+}
+
+// Python writes NaN and Infinity, which JSON lacks.
+std::string AsStrictJson(const std::string& text) {
+  return absl::StrReplaceAll(text, {{"NaN", R"({"dtype":"<f2","hex":"007e"})"},
+                                    {"-Infinity", R"({"dtype":"<f2","hex":"00fc"})"},
+                                    {"Infinity", R"({"dtype":"<f2","hex":"007c"})"}});
 }
 
 }  // namespace
 
-AttributeNumbers NumbersOf(const Attributes& attributes, const std::string& key) {
+AttributeNumbers NumbersOf(const Attributes& attributes, const std::string& key, Level level) {
   AttributeNumbers numbers;
   const auto found = attributes.find(key);
   if (found == attributes.end()) return numbers;
-  const auto value = nlohmann::json::parse(found->second, nullptr, /*allow_exceptions=*/false);
+  auto value = nlohmann::json::parse(found->second, nullptr, /*allow_exceptions=*/false);
+  if (value.is_discarded() && level >= Level::kRelease06)
+    value = nlohmann::json::parse(AsStrictJson(found->second), nullptr, /*allow_exceptions=*/false);
   if (!value.is_discarded()) {
-    CollectNumbers(value, numbers);
+    CollectNumbers(value, level, numbers);
     return numbers;
   }
-  // Python writes NaN and Infinity, which JSON lacks.
+  // Another language's client may write text that is not JSON.
   for (const auto word : absl::StrSplit(found->second, absl::ByAnyChar("[], "))) {
     if (double number = 0; absl::SimpleAtod(word, &number)) numbers.push_back(number);
   }
@@ -81,10 +94,10 @@ std::optional<std::string> CellEqualTo(long double number, std::string_view dtyp
   return bytes;
 }
 
-std::vector<std::string> MarkersOf(const Attributes& attributes, std::string_view dtype) {
+std::vector<std::string> MarkersOf(const Attributes& attributes, std::string_view dtype, Level level) {
   std::vector<std::string> markers;
   for (const char* key : {"_FillValue", "missing_value"}) {
-    for (const long double number : NumbersOf(attributes, key)) {
+    for (const long double number : NumbersOf(attributes, key, level)) {
       if (auto cell = CellEqualTo(number, dtype, /*rounds=*/true)) markers.push_back(*cell);
     }
   }

@@ -56,17 +56,22 @@ bool SparedCells::Includes(const SparedCells& other) const {
          std::ranges::includes(limits, other.limits);
 }
 
-Rounding::Rounding(const ArraySpec& spec)
+Rounding::Rounding(const ArraySpec& spec, Level level)
     : cell_bytes_(spec.fill_value.size()),
       fraction_bits_(FractionBitsOf(spec.dtype)),
       dropped_bits_(fraction_bits_ - spec.keep_bits.value_or(fraction_bits_)) {
   if (dropped_bits_ == 0) return;
   spared_.markers.insert(BitsOf(spec.fill_value));
-  for (const std::string& cell : MarkersOf(spec.attributes, spec.dtype))
+  Spare(spec, Level::kRelease05);  // A writer must also satisfy a log that is still at that level.
+  if (level > Level::kRelease05) Spare(spec, level);
+}
+
+void Rounding::Spare(const ArraySpec& spec, Level level) {
+  for (const std::string& cell : MarkersOf(spec.attributes, spec.dtype, level))
     spared_.markers.insert(BitsOf(cell));
   // No cell lies between a limit and the nearest cell, so readers may compare with either.
   for (const char* key : {"valid_min", "valid_max", "valid_range"}) {
-    for (const long double number : NumbersOf(spec.attributes, key)) {
+    for (const long double number : NumbersOf(spec.attributes, key, level)) {
       if (const auto cell = CellEqualTo(number, spec.dtype, /*rounds=*/true))
         spared_.limits.insert(BitsOf(*cell));
     }
@@ -88,9 +93,9 @@ void Rounding::ApplyTo(std::span<std::byte> cells) const {
     for (std::size_t i = 0; i < count; ++i)
       rounded[i] = (given[i] & kMagnitude) > infinity ? given[i] : (given[i] + half) & kept;
     for (const std::uint64_t wide : spared_.markers) {
-      const auto marker = static_cast<Bits>(wide);
+      const auto marker = RankOf(static_cast<Bits>(wide));  // To readers, both zeros are equal.
       for (std::size_t i = 0; i < count; ++i)
-        rounded[i] = given[i] == marker || rounded[i] == marker ? given[i] : rounded[i];
+        rounded[i] = RankOf(given[i]) == marker || RankOf(rounded[i]) == marker ? given[i] : rounded[i];
     }
     for (const std::uint64_t wide : spared_.limits) {
       const auto limit = RankOf(static_cast<Bits>(wide));

@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "base/release.h"
 #include "upwell/array_spec.h"
 #include "upwell/result.h"
 
@@ -34,7 +35,7 @@ class Rounding {
  public:
   Rounding() = default;  // Keeps every bit.
   // Requires a checked spec, with its attributes.
-  explicit Rounding(const ArraySpec& spec);
+  explicit Rounding(const ArraySpec& spec, Level level = kNewestLevel);
 
   // Empty only if it keeps every bit. The log judges by this, so a change needs a new level.
   const SparedCells& spared() const { return spared_; }
@@ -42,6 +43,7 @@ class Rounding {
   void Apply(std::span<std::byte> cells) const;
 
  private:
+  void Spare(const ArraySpec& spec, Level level);
   template <typename Bits>
   void ApplyTo(std::span<std::byte> cells) const;
 

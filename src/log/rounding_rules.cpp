@@ -15,8 +15,8 @@ ArraySpec SpecWithAttributes(const ArrayEntry& array) {
   return spec;
 }
 
-SparedCells SparedIn(const ArrayEntry& array) {
-  return Rounding(SpecWithAttributes(array)).spared();
+SparedCells SparedIn(Level level, const ArrayEntry& array) {
+  return Rounding(SpecWithAttributes(array), level).spared();
 }
 
 // The whole names of what it calls its bounds.
@@ -122,7 +122,7 @@ Status CheckRoundedArrays(const LogState& state, const Catalog& after,
                    "rounded; create it without keep_bits",
                    array->spec.name);
     }
-    if (old && MayHoldCells(*old) && !SparedIn(*old).Includes(SparedIn(*array))) {
+    if (old && MayHoldCells(*old) && !SparedIn(state.level, *old).Includes(SparedIn(state.level, *array))) {
       return Error(Code::kInvalidArgument,
                    "the cells of '{}' were rounded without this marker or limit of valid values, "
                    "so it would hide the wrong ones; give it before the first write",
@@ -134,7 +134,7 @@ Status CheckRoundedArrays(const LogState& state, const Catalog& after,
 
 void NoteNewMarkers(const LogState& state, const ArrayEntry& old, ArrayEntry& array) {
   if (state.level >= Level::kRelease05 && array.spec.keep_bits &&
-      !std::ranges::includes(SparedIn(old).markers, SparedIn(array).markers)) {
+      !std::ranges::includes(SparedIn(state.level, old).markers, SparedIn(state.level, array).markers)) {
     array.marked_at = state.version;
   }
 }
@@ -148,7 +148,7 @@ void NoteRounding(const Rounding& rounding, pb::Part& part) {
 Status RoundedWriteChecker::Check(Level level, const ArrayEntry& array, const pb::Part& part) {
   if (level < Level::kRelease05 || part.spared_markers().empty()) return {};
   const auto [needed, is_new] = needed_.try_emplace(array.id());
-  if (is_new) needed->second = SparedIn(array);
+  if (is_new) needed->second = SparedIn(level, array);
   const SparedCells spared{{part.spared_markers().begin(), part.spared_markers().end()},
                            {part.spared_limits().begin(), part.spared_limits().end()}};
   if (spared.Includes(needed->second)) return {};
@@ -164,7 +164,7 @@ Status RoundedWriteChecker::CheckTicket(Version began, const ArrayEntry& array,
 Status RoundedWriteChecker::CheckSparesLimits(Level level, const ArrayEntry& array,
                                               const pb::Part& part) {
   if (level < Level::kRelease06 || !array.spec.keep_bits || array.original != ArrayId{} ||
-      !part.spared_markers().empty() || SparedIn(array).limits.empty()) {
+      !part.spared_markers().empty() || SparedIn(level, array).limits.empty()) {
     return {};
   }
   return Error(Code::kInvalidArgument,

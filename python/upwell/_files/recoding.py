@@ -21,10 +21,10 @@ from upwell._files.packing import LIMITS, PACKING, SCALING, Mask, Packing, in_co
 from upwell._files.source import Cells, Part, Source
 from upwell._files.stored import Stored
 from upwell._fills import NOT_A_TIME, counts_time, has_time_units, markers
+from upwell._meanings import mappings_named, other_flags, other_parameter
 from upwell._schema import Variable, text_dtype
 
 _CODING = (*PACKING, *LIMITS, "units", "calendar", "dtype", "_Encoding")
-_REMARKS = ("long_name", "standard_name", "description", "comment", "history", "units", *PACKING)
 
 
 @dataclass(frozen=True)
@@ -338,21 +338,10 @@ def encoded_as(share: Share, like: Variable, default_fill: Any) -> Share:
     return _transposed(share, like.dims).recoded(read, dtype=like.dtype, attrs=ours)
 
 
-def _is_same(ours: Any, theirs: Any) -> bool:
-    """Numbers count as far as float32 holds them."""
-    pair = np.ravel(ours), np.ravel(theirs)
-    if all(values.dtype.kind in "iuf" for values in pair):
-        return np.array_equal(pair[0].astype("f4"), pair[1].astype("f4"), equal_nan=True)
-    return bool(pair[0].tolist() == pair[1].tolist())
-
-
 def _check_mapping(files: Sequence[Source], path: str, shares: Sequence[Share]) -> None:
-    """A grid mapping's value means nothing. Its attributes say where the grid lies."""
     variables, first = files[0].schema.variables, shares[0].variable.attrs
-    named = {str(variable.attrs.get("grid_mapping", "")) for variable in variables.values()}
-    # Either one name, or each with its coordinates, as in "crs: x y".
-    names = {word[:-1] for text in named for word in text.split() if word.endswith(":")} | named
-    if path.rpartition("/")[2] not in names - {""} and "grid_mapping_name" not in first:
+    names = mappings_named(variable.attrs for variable in variables.values())
+    if path.rpartition("/")[2] not in names and "grid_mapping_name" not in first:
         mapped = [share for share in shares if "grid_mapping" in share.variable.attrs]
         _require_same(
             path, "grid_mapping", mapped, [str(s.variable.attrs["grid_mapping"]) for s in mapped]
@@ -360,36 +349,15 @@ def _check_mapping(files: Sequence[Source], path: str, shares: Sequence[Share]) 
         return
     for share in shares[1:]:
         other = share.variable.attrs
-        keys = (first.keys() | other.keys()) - {*_REMARKS, "coordinates"}
-        shared = keys & first.keys() & other.keys()
-        for key in sorted(keys):
-            ours, theirs = first.get(key), other.get(key)
-            # Some writers repeat the parameters as text.
-            repeats = shared and key not in shared and isinstance((first | other)[key], str)
-            if not (repeats or _is_same(ours, theirs)):
-                _require_same(path, key, [shares[0], share], [str(ours), str(theirs)])
-
-
-def _flags(attrs: dict[str, Any]) -> set[tuple[Any, ...]]:
-    """Each meaning, with its value and its mask. Some writers give the numbers as text."""
-    columns = (
-        " ".join(map(str, np.ravel(attrs.get(f"flag_{key}", [])))).replace(",", " ").split()
-        for key in ("meanings", "values", "masks")
-    )
-    rows = itertools.zip_longest(*columns, fillvalue="")
-    return {
-        (word.lower(), value.removesuffix(".0") if value or mask else at, mask)
-        for at, (word, value, mask) in enumerate(rows)
-        if word
-    }
+        if key := other_parameter(first, other):
+            _require_same(path, key, [shares[0], share], [str(first.get(key)), str(other.get(key))])
 
 
 def _check_meanings(path: str, shares: Sequence[Share]) -> None:
     """The first file's attributes must give the cells of all others their own meanings."""
     flagged = [share for share in shares if "flag_meanings" in share.variable.attrs]
-    flags = [_flags(share.variable.attrs) for share in flagged]
-    for share, own in zip(flagged, flags, strict=True):
-        if others := sorted(word for word, *_ in own - flags[0]):
+    for share in flagged:
+        if others := other_flags(flagged[0].variable.attrs, share.variable.attrs):
             raise ValueError(
                 f"{path!r} has other flags for {others} in {share.file} than in {flagged[0].file}; "
                 f"import them apart, or leave it out with --skip {path}"

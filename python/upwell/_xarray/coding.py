@@ -18,7 +18,8 @@ from numpy.typing import NDArray
 from xarray import conventions
 
 from upwell._casting import cast_exactly
-from upwell._fills import MARKER_KEYS, NOT_A_TIME, markers
+from upwell._files.packing import PACKING, SCALING, unpacked
+from upwell._fills import MARKER_KEYS, NOT_A_TIME, counts_time, markers
 
 SCALE_KEYS = ("scale_factor", "add_offset")
 CODING_KEYS = (*SCALE_KEYS, *MARKER_KEYS, "_Unsigned", "_Encoding", "units", "calendar", "dtype")
@@ -57,8 +58,22 @@ def _decoded(counts: NDArray[Any], coding: Mapping[str, Any], like: np.dtype[Any
     elif like.kind == "m":
         options["decode_timedelta"] = xr.coders.CFTimedeltaCoder(unit)
         options["decode_timedelta"].decode_via_units = True
-    variable = xr.Variable("cell", counts, coding)
+    variable = xr.Variable("cell", counts.copy(), coding)  # xarray may scale it in place.
     return conventions.decode_cf_variable("", variable, **options).values
+
+
+def _seconds(times: NDArray[Any]) -> NDArray[np.float64]:
+    unit, count = np.datetime_data(times.dtype)
+    seconds: float = np.array(count, f"m8[{unit}]") / np.timedelta64(1, "s")  # type: ignore[assignment]
+    return times.astype(np.int64) * np.float64(seconds)
+
+
+def _same_times(back: NDArray[Any], values: NDArray[Any], exact: bool) -> Any:
+    error = FLOAT_TIME_ERROR * (not exact)
+    if values.dtype == object:
+        return abs(back - values) <= error.item()
+    # NumPy's times wrap around when they are compared in finer units. Floats do not.
+    return (abs(back - values) <= error) & (abs(_seconds(back) - _seconds(values)) <= 1)
 
 
 def _counted(
@@ -68,6 +83,7 @@ def _counted(
     keys = (*SCALE_KEYS, "units", "calendar") if is_time(values) else SCALE_KEYS
     coding = {key: coding[key] for key in keys if key in coding}
     encoding = coding | {"dtype": dtype, "_FillValue": None}
+    given = values
     if values.dtype.kind in "MO":
         encoding.setdefault("calendar", "standard")
     elif values.dtype.kind in "biu" or (values.dtype.kind == "f" and dtype.itemsize > 2):
@@ -79,13 +95,13 @@ def _counted(
     counts = counts.astype(dtype, copy=False)
     back = _decoded(counts, coding, values.dtype)
     if is_time(values):
-        error = FLOAT_TIME_ERROR * (not exact)
-        return counts, abs(back - values) <= (error.item() if values.dtype == object else error)
+        return counts, _same_times(back, values, exact)
     share = max(1e-6, np.finfo(dtype).eps if dtype.kind in "fc" else 0)
     step = 0 if exact else np.abs(coding.get("scale_factor", 1))
-    return counts, np.isclose(
-        back, values, share, step + share * np.abs(coding.get("add_offset", 0)), True
-    )
+    kept = np.isclose(back, values, share, step + share * np.abs(coding.get("add_offset", 0)), True)
+    if given.dtype.kind in "iu":
+        kept &= np.rint(back).astype(given.dtype) == given
+    return counts, kept
 
 
 @lru_cache(MAX_REMEMBERED_AXES)
@@ -208,11 +224,11 @@ def _cast(block: Any, label: str, stored: np.dtype[Any], coding: Mapping[str, An
 
 
 def _is_exact(variable: xr.Variable, coding: Mapping[str, Any]) -> bool:
-    """Times may not round unless they came from floats, nor numbers that were packed otherwise."""
+    """Only floats and times that came from them may round, unless they were packed otherwise."""
     own = variable.encoding
     if is_time(variable):
         return not np.issubdtype(own.get("dtype", int), np.floating)
-    return any(
+    return variable.dtype.kind in "biu" or any(
         key in own and not np.array_equal(own[key], coding.get(key, 0)) for key in SCALE_KEYS
     )
 
@@ -236,3 +252,56 @@ def encode(name: str, variable: xr.Variable, dtype: np.dtype[Any], attrs: Mappin
         return _encode_block(variable.values, name, dtype, coding, exact)
     meta = np.empty((0,) * variable.ndim, dtype)
     return da.map_blocks(_encode_block, variable.data, **settings, dtype=dtype, meta=meta)
+
+
+def values_of(cells: NDArray[Any], attrs: Mapping[str, Any]) -> xr.Variable:
+    """What a row of cells with those attributes stands for, if none of them is missing."""
+    if cells.dtype.kind in "SU":
+        return xr.Variable("cell", cells)
+    scaling = {key: attrs[key] for key in SCALING if key in attrs}
+    rest = {key: value for key, value in attrs.items() if key not in PACKING}
+    counts = xr.Variable("cell", unpacked(scaling, cells), rest)
+    values = conventions.decode_cf_variable("", counts, decode_timedelta=False)
+    return xr.Variable("cell", values.values, values.attrs, scaling | {"dtype": cells.dtype})
+
+
+def _recode_block(
+    block: Any,
+    label: str,
+    theirs: Mapping[str, Any],
+    stored: np.dtype[Any],
+    ours: Mapping[str, Any],
+) -> NDArray[Any]:
+    def convert(known: NDArray[Any]) -> NDArray[Any]:
+        if not known.size:
+            return np.empty(known.shape, stored)
+        cells: NDArray[Any] = encode(label, values_of(known.ravel(), theirs), stored, ours)
+        if stored.kind in "SU" and (taken := np.isin(cells, markers(ours, stored))).any():
+            raise _unfit(label, stored, ours, cells[taken][0])
+        return cells.reshape(known.shape)
+
+    given = np.asarray(block)
+    missing = (given != given) | np.isin(given, markers(theirs, given.dtype))
+    if given.dtype == np.int64 and counts_time(theirs):
+        missing |= given == NOT_A_TIME
+    coding = dict(ours)
+    if stored == np.int64 and counts_time(ours) and not markers(ours, stored).size:
+        coding["_FillValue"] = NOT_A_TIME
+    return _around_mask(np.ma.masked_array(given, missing), label, stored, coding, convert)
+
+
+def recode(
+    name: str,
+    variable: xr.Variable,
+    theirs: Mapping[str, Any],
+    dtype: np.dtype[Any],
+    ours: Mapping[str, Any],
+) -> Any:
+    """As `encode`, for cells that are still in the coding `theirs`. Missing cells are set aside,
+    since xarray would make floats of the integers beside them, and dates of missing times."""
+    theirs, ours = ({k: attrs[k] for k in CODING_KEYS if k in attrs} for attrs in (theirs, ours))
+    convert = partial(_recode_block, label=name, theirs=theirs, stored=dtype, ours=ours)
+    if variable.chunks is None:
+        return convert(variable.values)
+    meta = np.empty((0,) * variable.ndim, dtype)
+    return da.map_blocks(convert, as_announced(name, variable, theirs), dtype=dtype, meta=meta)

@@ -1,6 +1,6 @@
 """Puts xarray's datasets in the terms of `_agreement.compare`, and finds their regions."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -19,9 +19,10 @@ from upwell._agreement import (
 )
 from upwell._array import Array, open_arrays
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown
-from upwell._catalog import Contents
+from upwell._catalog import Contents, join
 from upwell._commit import Draft
-from upwell._fills import fill_means_missing
+from upwell._fills import cf_attrs, fill_means_missing
+from upwell._meanings import contradiction, mappings_named
 from upwell._session import Session
 from upwell._spec import dims_of, equal_cells, stand_for
 from upwell._xarray.encoding import encode_like
@@ -38,8 +39,11 @@ class _Given:
     array: Array
     cells: Any
     shape_version: int
+    other_meaning: Difference | None = None
 
     def differs(self, box: Box) -> Difference | None:
+        if self.other_meaning:
+            return self.other_meaning
         array, shape, fills_in = self.array, self.cells.shape, False
         info = array._native.info()
         # Any fill stands for an unwritten cell in a frame, whose dimensions have their labels.
@@ -67,6 +71,7 @@ class Plan:
     appended: dict[str, Any]
     added: set[str]
     agreed: list[tuple[_Given, Box]]
+    redefined: set[str]  # The paths of variables that are replaced, with what they mean.
     is_late: bool = False  # Whether any time may have passed since it was made.
 
     def guard(self, draft: Draft) -> None:
@@ -162,9 +167,27 @@ class Update:
     def _is_skipped(self, variable: xr.Variable) -> bool:
         return self.beside == "skip" and self.append_dim not in variable.dims
 
+    def _contradictions(
+        self, dataset: xr.Dataset, infos: Mapping[str, _native.ArrayInfo]
+    ) -> Iterator[tuple[str, str]]:
+        """The variables whose stored attributes would give them another meaning, and why."""
+        ours = {name: cf_attrs(info.spec) for name, info in infos.items()}
+        theirs = {
+            name: {k: v for k, v in own.encoding.items() if k == "grid_mapping"} | own.attrs
+            for name, own in dataset.variables.items()
+        }
+        mappings = mappings_named([*ours.values(), *theirs.values()])
+        for name, stored in ours.items():
+            given = theirs[name]
+            if self.region:  # It has the corner of the part.
+                given.pop("GeoTransform", None)
+            if key := contradiction(stored, given, is_mapping=name in mappings):
+                yield name, f"the data, whose {key} is {given.get(key)} and not {stored.get(key)},"
+
     def plan(self) -> Plan:
         stored = Surroundings(self.session, self.contents)
         offers, cells = list[Offer](), dict[str, _Given]()
+        redefined: dict[str, Difference] = {}
         for path, dataset in self._in_full(stored).items():
             variables = {str(name): variable for name, variable in dataset.variables.items()}
             labels, infos = _labels(dataset), dict[str, _native.ArrayInfo]()
@@ -178,6 +201,9 @@ class Update:
             encoded = encode_like(variables, {**stored.own(path), **infos})
             arrays = open_arrays(self.session, infos)
             given = {n: _Given(arrays[n], encoded[n], i.shape_version) for n, i in infos.items()}
+            for name, why in self._contradictions(dataset, infos):
+                redefined[join(path, name)] = other = Difference(why)
+                given[name] = replace(given[name], other_meaning=other)
             spans = self._spans(dataset, given, stored.sizes(path))
             for name, variable in variables.items():
                 sizes = {str(dim): length for dim, length in variable.sizes.items()}
@@ -189,11 +215,18 @@ class Update:
                 offers.append(offer)
         self._check_region_is_used(offers)
         verdict = compare(stored, offers, beside=self.beside, adds=self.adds, remedy=_REMEDY)
+        for offer in () if self.adds else (*verdict.written, *verdict.appended):
+            if offer.path in redefined:
+                raise ValueError(
+                    f"{offer.path!r} differs between {redefined[offer.path].origin} and "
+                    f"{self.contents.name!r}; convert the data, or replace it all with mode='a'"
+                )
         return Plan(
             [(cells[o.path].array, box, cells[o.path].cells) for o, box in verdict.written.items()],
             {offer.path: cells[offer.path].cells for offer in verdict.appended},
             {offer.path for offer in verdict.added},
             [(cells[offer.path], box) for offer, box in verdict.agreed.items()],
+            set(redefined),
         )
 
 

@@ -21,7 +21,7 @@ from upwell._commit import Draft, commit
 from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._staging import Staging
-from upwell._xarray.parts import Write
+from upwell._xarray.parts import Write, check_block
 
 WRITE_THREADS = 8
 CHUNK_COST_BYTES = 16 << 10  # So blocks that share a commit have at most 512 chunks.
@@ -152,13 +152,24 @@ def write_from_memory(writes: list[Write], guards: Sequence[Guard] = ()) -> None
     in_threads(write, _batches(blocks))
 
 
+def _as_promised(cells: Any, lengths: Any, block_id: tuple[int, ...]) -> Any:
+    check_block(cells, tuple(own[at] for own, at in zip(lengths, block_id, strict=True)))
+    return cells
+
+
+def _checked(cells: da.Array) -> Any:
+    """Dask stores blocks of any shape, and passes over empty ones."""
+    meta = np.empty((0,) * cells.ndim, cells.dtype)
+    return cells.map_blocks(partial(_as_promised, lengths=cells.chunks), meta=meta)
+
+
 def write_hidden(staging: Staging, writes: list[Write]) -> None:
     """Fills its arrays. A block that comes after they have got their names is refused."""
     write_from_memory([write for write in writes if not isinstance(write[2], da.Array)])
     if lazy := [write for write in writes if isinstance(write[2], da.Array)]:
         gate = staging.open_gate()
         windows: list[Any] = [Window(array, box, [gate]) for array, box, _ in lazy]
-        da.store([cells for *_, cells in lazy], windows, lock=False)
+        da.store([_checked(cells) for *_, cells in lazy], windows, lock=False)
 
 
 def _referents(holder: Any) -> list[Any]:
