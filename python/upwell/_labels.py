@@ -1,5 +1,6 @@
 """The labels of a handle's dimensions, for values that bring labels of their own."""
 
+import contextlib
 import posixpath
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -14,6 +15,7 @@ from upwell._keys import Indices
 from upwell._reading import read
 from upwell._session import Session
 from upwell._spec import dims_of
+from upwell.errors import NotFound, PermissionDenied
 
 
 def _is_text(spec: _native.ArraySpec) -> bool:
@@ -28,6 +30,23 @@ def _is_coordinate(spec: _native.ArraySpec, dim: str) -> bool:
 def _coordinate(session: Session, info: _native.ArrayInfo, dim: str) -> _native.Array | None:
     ref = _native.reference(info.spec.name, info.id)
     return _native.find_coordinate(session.client, ref, dim, session.snapshot)
+
+
+def _index(session: Session, info: _native.ArrayInfo, dim: str, name: str) -> _native.Array | None:
+    """The labels of that name along `dim`, such as those of stations, which need not be its own."""
+    if name == dim:
+        return _coordinate(session, info, dim)
+    group = session.open_array(info.id).info().spec.name  # It may have been renamed.
+    while group := posixpath.dirname(group):
+        with contextlib.suppress(NotFound, PermissionDenied):
+            listing = session.list(group, 1)
+            for other in listing.arrays:
+                if other.spec.name == f"{group}/{name}" and _is_coordinate(other.spec, dim):
+                    return session.open_array(other)
+            names = {other.spec.name for other in listing.arrays}
+            if f"{group}/{dim}" in names or _native.HOLDS_KEY + dim in listing.groups.get(group, {}):
+                break  # The groups above have another dimension of that name.
+    return None
 
 
 def coordinate_of(array: Any, dim: str) -> _native.Array | None:
@@ -106,12 +125,12 @@ class LabelChecks:
 
     def __init__(self) -> None:
         self._written: dict[int, list[tuple[Indices, NDArray[Any]]]] = {}
-        self._expected: list[tuple[Session, _native.ArrayInfo, str, Indices, Any]] = []
+        self._expected: list[tuple[Session, _native.ArrayInfo, str, str, Indices, Any]] = []
 
     def note_write(self, info: _native.ArrayInfo, boxes: Indices, cells: NDArray[Any]) -> None:
         """`boxes` and `cells` are as in a `Plan`."""
         spec = info.spec
-        if not (len(boxes) and _is_coordinate(spec, posixpath.basename(spec.name))):
+        if not (len(boxes) and _is_coordinate(spec, spec.dims[0])):
             return
         if _is_text(spec) and (boxes[:, 1] != (0, spec.shape[1], 1)).any():
             # Parts of words leave their labels unknown.
@@ -128,13 +147,13 @@ class LabelChecks:
         session: Session,
         info: _native.ArrayInfo,
         places: Mapping[str, range | Indices | None],
-        indexes: Mapping[Any, Any],
+        indexes: Mapping[tuple[Any, Any], Any],
     ) -> None:
         """Cells with those `indexes` go to those `places` of the array."""
-        for dim, at in places.items():
-            if at is not None and len(at) and dim in indexes and len(indexes[dim]) in (1, len(at)):
-                theirs = indexes[dim].repeat(len(at) // len(indexes[dim]))  # One is broadcast.
-                self._expected.append((session, info, dim, np.asarray(at), theirs))
+        for (dim, name), index in indexes.items():
+            if (at := places.get(dim)) is not None and len(at) and len(index) in (1, len(at)):
+                theirs = index.repeat(len(at) // len(index))  # One is broadcast.
+                self._expected.append((session, info, dim, str(name), np.asarray(at), theirs))
 
     def _cells_at(
         self, coordinate: _native.Array, places: Indices
@@ -157,8 +176,8 @@ class LabelChecks:
         """Refuses the values so far whose cells would lie under other labels than their own.
         Returns the coordinates that they rely on, as those were before they were read."""
         expected, self._expected, compared = self._expected, [], []
-        for session, info, dim, places, theirs in expected:
-            if (coordinate := _coordinate(session, info, dim)) is None:
+        for session, info, dim, name, places, theirs in expected:
+            if (coordinate := _index(session, info, dim, name)) is None:
                 continue
             if (own := coordinate.refresh()).id == info.id or "/" not in own.spec.name:
                 continue
@@ -168,7 +187,7 @@ class LabelChecks:
                 known, ours = _decoded(own.spec, cells, theirs)
                 # An append may count its steps in plain numbers, which no date can contradict.
                 if known.any() and not (is_new and _are_numbers(ours) != _are_numbers(theirs)):
-                    _compare(info.spec.name, dim, cells[known], ours, theirs[at[known]])
+                    _compare(info.spec.name, name, cells[known], ours, theirs[at[known]])
             if written < len(places):
                 compared.append(own)
         return compared

@@ -22,7 +22,7 @@ class Labelled:
     """What an xarray value says of its cells."""
 
     sizes: Mapping[Any, int]
-    indexes: Mapping[Any, Any]
+    indexes: Mapping[tuple[Any, Any], Any]  # By their dimension and their own name.
 
 
 def _are_unnamed(dims: Collection[Any]) -> bool:
@@ -58,7 +58,12 @@ class Values:
             return self._cast(copy.deepcopy(value) if self._copier else value)
         if isinstance(getattr(value, "dims", None), tuple):
             sizes = dict(zip(value.dims, value.shape, strict=True))
-            self.labelled.append(Labelled(sizes, dict(getattr(value, "indexes", {}))))
+            indexes = {
+                (name if name in sizes else value.coords[name].dims[0], name): index
+                for name, index in getattr(value, "indexes", {}).items()
+                if name in sizes or index.nlevels == 1
+            }
+            self.labelled.append(Labelled(sizes, indexes))
         return self._convert_array(value)
 
     def _convert_list(self, items: list[Any]) -> Any:

@@ -26,6 +26,9 @@ from upwell._meanings import contradiction, mappings_named
 from upwell._session import Session
 from upwell._spec import dims_of, equal_cells, stand_for
 from upwell._xarray.encoding import encode_like
+from upwell._xarray.matching import as_stored
+from upwell._xarray.storing import Meaning
+from upwell._xarray.times import is_rough
 
 Region = str | Mapping[str, Any]
 
@@ -72,10 +75,13 @@ class Plan:
     added: set[str]
     agreed: list[tuple[_Given, Box]]
     redefined: set[str]  # The paths of variables that are replaced, with what they mean.
+    meanings: dict[int, Meaning]  # Of all the arrays that it has met, by id.
     is_late: bool = False  # Whether any time may have passed since it was made.
 
     def guard(self, draft: Draft) -> None:
         """A restart gives steps other labels, and may have come since they were compared."""
+        for meaning in self.meanings.values():
+            meaning.guard(draft)
         for given, box in self.agreed:
             native = given.array._native
             info = native.refresh() if self.is_late else draft.info(native)
@@ -187,7 +193,7 @@ class Update:
     def plan(self) -> Plan:
         stored = Surroundings(self.session, self.contents)
         offers, cells = list[Offer](), dict[str, _Given]()
-        redefined: dict[str, Difference] = {}
+        redefined, meanings = dict[str, Difference](), dict[int, Meaning]()
         for path, dataset in self._in_full(stored).items():
             variables = {str(name): variable for name, variable in dataset.variables.items()}
             labels, infos = _labels(dataset), dict[str, _native.ArrayInfo]()
@@ -200,6 +206,10 @@ class Update:
                     infos[name] = info
             encoded = encode_like(variables, {**stored.own(path), **infos})
             arrays = open_arrays(self.session, infos)
+            meanings |= {info.id: Meaning(arrays[name], info) for name, info in infos.items()}
+            for name in infos.keys() & set(map(str, dataset.dims)) - {self.append_dim}:
+                are_rough = is_rough(variables[name])
+                encoded[name] = as_stored(arrays[name], infos[name], encoded[name], are_rough)
             given = {n: _Given(arrays[n], encoded[n], i.shape_version) for n, i in infos.items()}
             for name, why in self._contradictions(dataset, infos):
                 redefined[join(path, name)] = other = Difference(why)
@@ -227,6 +237,7 @@ class Update:
             {offer.path for offer in verdict.added},
             [(cells[offer.path], box) for offer, box in verdict.agreed.items()],
             set(redefined),
+            meanings,
         )
 
 

@@ -12,16 +12,19 @@ import xarray as xr
 from upwell import _attributes, _native
 from upwell._catalog import Contents, exists, join, parent_of
 from upwell._commit import Draft, commit
+from upwell._fills import cf_attrs
+from upwell._meanings import FLAG_KEYS, parameters
 from upwell._runs import runs_along
 from upwell._schema import GroupSchema, Schema, array_specs, group_attributes
 from upwell._session import Session
 from upwell._staging import Staging
-from upwell._xarray.coding import CODING_KEYS
+from upwell._xarray.coding import CODING_KEYS, SCALE_KEYS
 from upwell._xarray.comparing import Update
 from upwell._xarray.copying import write_through_copy
 from upwell._xarray.encoding import Encoded, encode_new
+from upwell._xarray.limits import with_limits_for
 from upwell._xarray.parts import Write
-from upwell._xarray.storing import Label, may_read, write_hidden
+from upwell._xarray.storing import Guard, Label, may_read, write_hidden
 from upwell._xarray.updating import agreed_labels, check_size, staged, write_later
 from upwell.errors import Error, NotFound
 
@@ -65,7 +68,7 @@ def _write(
     tree: Mapping[str, xr.Dataset],
     encoded: Mapping[str, Encoded],
     compute: bool,
-) -> tuple[list[Write], list[Label], Callable[[], None]]:
+) -> tuple[list[Write], list[Guard], Callable[[], None]]:
     """Returns the writes that are left for later, which without `compute` are the caller's dask
     arrays, the coordinates that have been written for them, and what publishes the steps then."""
     now: dict[str, Write] = {}
@@ -82,7 +85,7 @@ def _write(
     labels = {join(path, str(name)) for path, dataset in tree.items() for name in dataset.coords}
     infos = [array._native.info() for array in arrays.values()]
     lengths = {info.id: info.spec.shape[info.order_dim] for info in infos}
-    guards = [Label(*now[path][:2]) for path in labels & now.keys() if later]
+    guards: list[Guard] = [Label(*now[path][:2]) for path in labels & now.keys() if later]
     return later, guards, partial(_publish, session, lengths)
 
 
@@ -103,11 +106,12 @@ def _publish(session: Session, lengths: Mapping[int, int]) -> None:
 
 
 def _deferred(
-    staging: Staging, writes: list[Write], labels: list[Label], last: Callable[[], object]
+    staging: Staging, writes: list[Write], labels: list[Guard], last: Callable[[], object]
 ) -> Any:
     """It follows a commit, and so must not fail."""
     with contextlib.suppress(Error):
-        for array in [*(array for array, *_ in writes), *(label.array for label in labels)]:
+        labelling = [label.array for label in labels if isinstance(label, Label)]
+        for array in [*(array for array, *_ in writes), *labelling]:
             array._native.refresh()  # A node of 0.3.0 finds a pickled handle by its name.
     lazy = [write for write in writes if isinstance(write[2], da.Array)]
     return write_through_copy(staging.session, staging.target, lazy, labels, last)
@@ -148,6 +152,26 @@ def _merged_attributes(
         attrs["coordinates"] = " ".join(dict.fromkeys(listed))
     names = list(dict.fromkeys([*arrays, *dataset.variables]))
     return _attributes.encode(attrs, {"attributes": list(old | attrs), "arrays": names})
+
+
+def _new_attributes(
+    variable: xr.Variable, spec: _native.ArraySpec, is_redefined: bool
+) -> tuple[dict[str, str], list[str]]:
+    """What a stored array's attributes gain from a variable, and which they lose. It keeps its
+    coding."""
+    ours, theirs = cf_attrs(spec), variable.encoding | variable.attrs
+    attrs = {key: value for key, value in variable.attrs.items() if key not in CODING_KEYS}
+    stale = set(attrs)  # A limit may turn into its opposite.
+    if theirs.keys() & SCALE_KEYS:
+        own_type = np.dtype(variable.encoding.get("dtype", variable.dtype))
+        attrs = with_limits_for(attrs, own_type, theirs, np.dtype(spec.dtype), ours)
+    if is_redefined and "flag_meanings" in attrs:
+        stale |= set(FLAG_KEYS)
+    if is_redefined and ours.keys() & {"grid_mapping_name", "crs_wkt"}:
+        stale |= parameters(ours)
+    if is_redefined and "grid_mapping" in theirs:
+        attrs["grid_mapping"] = theirs["grid_mapping"]
+    return _attributes.encode(attrs), sorted(stale - attrs.keys())
 
 
 def _steps_dims(stored: Mapping[str, Contents], added: Schema) -> dict[str, str | None]:
@@ -227,8 +251,9 @@ def add(
     for path in tree.keys() & stored.keys():
         old = tree[path].drop_vars(tree[path].variables.keys() - stored[path].arrays.keys())
         for name, variable in old.variables.items():
-            attrs = {key: v for key, v in variable.attrs.items() if key not in CODING_KEYS}
-            described[stored[path].arrays[str(name)].id] = _attributes.encode(attrs)
+            info = stored[path].arrays[str(name)]
+            is_redefined = join(path, str(name)) in plan.redefined
+            described[info.id] = _new_attributes(variable, info.spec, is_redefined)
     # The layout may name dimensions that only stored variables have.
     dims = {dim for variable in schema.variables.values() for dim in variable.dims}
     idle = {dim for group in stored.values() for dim in group.sizes()} - dims
@@ -249,8 +274,8 @@ def add(
             now = dict(present.walk())
             overwrite(draft)
             _join_steps(draft, present, new, compute)
-            for array, attrs in described.items():
-                draft.edits.set_attributes(array, "", attrs, [])
+            for array, (attrs, stale) in described.items():
+                draft.edits.set_attributes(array, "", attrs, stale)
             for path, dataset in tree.items():
                 if path in now:
                     attrs = _merged_attributes(now[path].attributes, schema.groups[path], dataset)

@@ -13,14 +13,16 @@ from typing import Any, Protocol
 import dask.array as da
 import numpy as np
 
-from upwell import _native
+from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, shape_of_box
 from upwell._cluster import URL_SCHEME, Cluster
 from upwell._commit import Draft, commit
 from upwell._group import Group
 from upwell._interrupts import threads
+from upwell._meanings import contradiction
 from upwell._staging import Staging
+from upwell._xarray.coding import CODING_KEYS
 from upwell._xarray.parts import Write, check_block
 
 WRITE_THREADS = 8
@@ -47,7 +49,8 @@ class Label:
 
     def __init__(self, array: Array, box: Box) -> None:
         self.array, self._box = array, box
-        self._shape_version = array._native.refresh().shape_version
+        info = array._native.refresh()
+        self._shape_version, self._meaning = info.shape_version, Meaning(array, info)
         self._digest = self._read()
 
     def _read(self) -> bytes:
@@ -61,10 +64,35 @@ class Label:
     def guard(self, draft: Draft) -> None:
         """Whatever changes a label gives its array another shape version."""
         info = draft.info(self.array._native)
-        draft.expect_labels(info)
+        self._meaning.guard(draft)
         if info.shape_version != self._shape_version and self._read() != self._digest:
             raise ValueError(f"{info.spec.name!r} has changed meanwhile; no more is written")
         self._shape_version = info.shape_version
+
+
+class Meaning:
+    """The attributes of an array that a write's cells were encoded for, or compared with."""
+
+    def __init__(self, array: Array, info: _native.ArrayInfo) -> None:
+        self._array, self.id, self._attributes = array, info.id, info.spec.attributes
+
+    def check(self, info: _native.ArrayInfo) -> None:
+        if info.spec.attributes == self._attributes:
+            return
+        now, then = map(_attributes.decode, (info.spec.attributes, self._attributes))
+        if _attributes.note(self._attributes, "any_calendar"):  # The append itself settles it.
+            now["calendar"] = then["calendar"]
+        changed = (key for key in CODING_KEYS if repr(now.get(key)) != repr(then.get(key)))
+        if key := next(changed, None) or contradiction(now, then, is_mapping="crs_wkt" in then):
+            raise ValueError(
+                f"the {key} of {info.spec.name!r} has changed meanwhile; write the data again"
+            )
+
+    def guard(self, draft: Draft) -> None:
+        """The log counts a change of them as a restart."""
+        info = draft.info(self._array._native)
+        self.check(info)
+        draft.expect_labels(info)
 
 
 class Guard(Protocol):
@@ -72,11 +100,17 @@ class Guard(Protocol):
         """Adds a condition to the commit of a block, or raises."""
 
 
+def _concerning(guards: Sequence[Guard], arrays: Iterable[Array]) -> list[Guard]:
+    """A block does not depend on what other variables mean."""
+    ids = {array._native.info().id for array in arrays}
+    return [guard for guard in guards if not isinstance(guard, Meaning) or guard.id in ids]
+
+
 class Window:
     """A region of an array, as a target for dask. Writes need no lock, however they line up."""
 
     def __init__(self, array: Array, box: Box, guards: Sequence[Guard]) -> None:
-        self._array, self._box, self._guards = array, box, guards
+        self.array, self._box, self._guards = array, box, guards
 
     def __dask_tokenize__(self) -> str:
         return uuid.uuid4().hex  # Dask must not skip a write because it has seen the same before.
@@ -85,14 +119,14 @@ class Window:
         return _inside(self._box, key)
 
     def parts(self, key: Box, goal_bytes: int = BLOCK_BYTES) -> Iterator[Box]:
-        shape, array = shape_of_box(key), self._array
+        shape, array = shape_of_box(key), self.array
         block = grown(array.chunks, shape, array.dtype.itemsize, goal_bytes)
         return (_inside(key, part) for part in boxes(shape, block))
 
     def cost_bytes(self, key: Box) -> int:
-        spans = zip(self.place(key), self._array.chunks, strict=True)
+        spans = zip(self.place(key), self.array.chunks, strict=True)
         chunks = math.prod((span.stop - 1) // n - span.start // n + 1 for span, n in spans)
-        return math.prod(shape_of_box(key)) * self._array.dtype.itemsize + chunks * CHUNK_COST_BYTES
+        return math.prod(shape_of_box(key)) * self.array.dtype.itemsize + chunks * CHUNK_COST_BYTES
 
     def __setitem__(self, key: Box, cells: Any) -> None:
         cells, box = np.asarray(cells), self.place(key)
@@ -101,9 +135,9 @@ class Window:
             commit(self._array._session, partial(self.write, _inside(box, part), cells[part]))
 
     def write(self, box: Box, cells: Any, draft: Draft) -> None:
-        for guard in self._guards:
+        for guard in _concerning(self._guards, [self.array]):
             guard.guard(draft)
-        draft.write(draft.info(self._array._native), box, cells)
+        draft.write(draft.info(self.array._native), box, cells)
 
 
 def _whole(cells: Any) -> Box:
@@ -136,7 +170,7 @@ def _batches(blocks: Iterable[Block]) -> Iterator[tuple[Block, ...]]:
 def write_from_memory(writes: list[Write], guards: Sequence[Guard] = ()) -> None:
     def write(*batch: Block) -> None:
         def build(draft: Draft) -> None:
-            for guard in guards:
+            for guard in _concerning(guards, [window.array for window, *_ in batch]):
                 guard.guard(draft)
             for window, part, cells in batch:
                 window.write(window.place(part), np.asarray(cells), draft)

@@ -18,6 +18,13 @@ _COARSE_UNIT = re.compile(r"^\s*(day|hour|minute)s?\b", re.IGNORECASE)
 _INT64, _FLOAT64 = np.dtype(np.int64), np.dtype(np.float64)
 
 
+def is_rough(time: xr.Variable) -> bool:
+    """Whether it came from float32 days, hours or minutes, which miss most whole seconds."""
+    coding = {"dtype": time.dtype} | time.attrs | time.encoding
+    is_single = str(coding["dtype"]) in ("float32", "f4", "<f4", ">f4")
+    return is_single and bool(_COARSE_UNIT.match(str(coding.get("units"))))
+
+
 def _calendar(variable: xr.Variable, given: str | None, asked: bool) -> str:
     """The given one, unless the dates have been converted to another since they were read."""
     own = "proleptic_gregorian"

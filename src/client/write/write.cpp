@@ -382,7 +382,8 @@ Task<Status> CheckShapesNow(Client& client, const Transaction& transaction) {
       expected.size(), kShapesCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
         UPWELL_CO_LET(known, co_await RefreshArray(client, ArrayId{expected[i].array}));
         const auto facts = known->facts();
-        const bool same = facts->entry.shape_version == Version{expected[i].shape_version};
+        const bool same = facts->entry.shape_version == Version{expected[i].shape_version} ||
+ expected[i].restarts == facts->entry.steps.restarts;
         co_return same ? Status() : ShapeChanged(facts->entry);
       });
 }
