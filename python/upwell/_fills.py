@@ -27,7 +27,9 @@ def counts_time(attrs: Mapping[str, Any]) -> bool:
     return has_time_units(attrs) or str(attrs.get("dtype")).startswith("timedelta64")
 
 
-def with_bounds(attrs: Mapping[str, dict[str, Any]], keys: tuple[str, ...] = BOUNDS_KEYS[:1]) -> dict[str, dict[str, Any]]:
+def with_bounds(
+    attrs: Mapping[str, dict[str, Any]], keys: tuple[str, ...] = BOUNDS_KEYS[:1]
+) -> dict[str, dict[str, Any]]:
     """Attributes by variable, where the bounds of a time have its units and calendar."""
     result = dict(attrs)
     for own in attrs.values():

@@ -44,7 +44,9 @@ def _index(session: Session, info: _native.ArrayInfo, dim: str, name: str) -> _n
                 if other.spec.name == f"{group}/{name}" and _is_coordinate(other.spec, dim):
                     return session.open_array(other)
             names = {other.spec.name for other in listing.arrays}
-            if f"{group}/{dim}" in names or _native.HOLDS_KEY + dim in listing.groups.get(group, {}):
+            if f"{group}/{dim}" in names or _native.HOLDS_KEY + dim in listing.groups.get(
+                group, {}
+            ):
                 break  # The groups above have another dimension of that name.
     return None
 

@@ -1,5 +1,7 @@
 """Parts are made apart, so their commit must see what each has relied on."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -194,8 +196,47 @@ def test_tiles_that_differ_in_one_label_are_refused(store, name, how, tiles, fir
     assert (run["x"][:] == old).all()
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="a part lists at most 1,024 labels")
-def test_long_tiles_that_agree_may_rewrite_labels(store, name):
+@HOW
+@pytest.mark.parametrize("size", [3, 5000])
+@pytest.mark.parametrize("writes_own", [False, True])
+def test_first_labels_are_compared_with_another_parts_values(store, name, how, size, writes_own):
+    run, labels = store.create_group(name), np.arange(1, size + 1)
+    run.create_array("x", size, "float32", dims="x")
+    run.create_array("sst", (1, size), "int64", dims=("time", "x"))
+
+    def commit(key, own):
+        labelled = [values(run, 0, own)] + [(run["x"], np.s_[:], own)] * writes_own
+        commit_parts(store, key, how, labelled, [(run["x"], np.s_[:], labels)])
+
+    with pytest.raises(ValueError, match="labels"):
+        commit(name, labels[::-1])
+    assert not run["sst"][:].any()
+    commit(f"{name} again", labels)
+    assert (run["sst"][0] == run["x"][:]).all()
+
+
+@HOW
+@pytest.mark.parametrize("hour", [6, 12])
+def test_a_new_time_is_compared_with_another_parts_date(store, name, how, hour):
+    run = store.create_group(name)
+    run.create_array("time", 1, "f8", dims="time", attrs={"units": "hours since 2027-01-06"})
+    run.create_array("sst", 1, "f4", dims="time")
+    dated = xr.DataArray([1.0], {"time": np.array(["2027-01-06T06"], "M8[ns]")})
+    with pytest.raises(ValueError, match="labels") if hour != 6 else contextlib.nullcontext():
+        commit_parts(store, name, how, [(run["time"], 0, hour)], [(run["sst"], np.s_[:], dated)])
+    assert (run["sst"][0] == 1) == (hour == 6)
+
+
+@HOW
+@pytest.mark.parametrize("tiles", [np.s_[:2001, 1999:], np.s_[:, 10:20]], ids=["halos", "whole"])
+def test_long_tiles_that_agree_may_rewrite_labels(store, name, how, tiles):
     run, old = grid(store, name, 4000)
-    parts = ([(run["x"], at, old[at] + 1)] for at in np.s_[:2001, 1999:])
+    commit_parts(store, name, how, *([(run["x"], at, old[at] + 1)] for at in tiles))
+    assert (run["x"][:] == old + 1).all()
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a part lists at most 131,072 labels")
+def test_huge_tiles_that_agree_may_rewrite_labels(store, name):
+    run, old = grid(store, name, 400_000)
+    parts = ([(run["x"], at, old[at] + 1)] for at in np.s_[:200_001, 199_999:])
     commit_parts(store, name, "tickets", *parts)

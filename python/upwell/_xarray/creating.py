@@ -245,6 +245,10 @@ def add(
         raise ValueError(f"{contents.name!r} is an array; only a group can be given variables")
     plan = Update(session, contents, tree, "write", adds=True).plan()
     check_size(plan)
+    if not compute and (redefined := plan.redefined - plan.added):
+        raise ValueError(
+            f"{min(redefined)!r} would get its new meaning before its new cells; leave out compute="
+        )
     stored = dict(contents.walk())
     schema, encoded = _encode(tree, layout, compute, plan.added)
     described = {}
@@ -285,5 +289,7 @@ def add(
                     draft.edits.create_group(join(contents.ref, path), groups[path])
 
         staging.merge(encoded, update, publish=False)
+    for array, (attrs, _) in described.items():
+        plan.meanings[array].allow(attrs)
     # New variables may be computed from the cells that are to be overwritten.
     return None if compute else write_later(plan, _deferred(staging, later, labels, publish))

@@ -76,6 +76,10 @@ class Meaning:
     def __init__(self, array: Array, info: _native.ArrayInfo) -> None:
         self._array, self.id, self._attributes = array, info.id, info.spec.attributes
 
+    def allow(self, attributes: dict[str, str]) -> None:
+        """Those that the write has set itself."""
+        self._attributes = self._attributes | attributes
+
     def check(self, info: _native.ArrayInfo) -> None:
         if info.spec.attributes == self._attributes:
             return

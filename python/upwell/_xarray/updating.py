@@ -11,7 +11,7 @@ from dask.delayed import delayed
 
 from upwell import _attributes
 from upwell._array import Array, open_arrays
-from upwell._catalog import Contents, join
+from upwell._catalog import Contents
 from upwell._commit import Draft, Promised, check_write_size, commit
 from upwell._growing import Runs, append_to_all, declare_steps, runs_holding
 from upwell._session import Session
