@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any
 
 import dask.array as da
+import numpy as np
 import xarray as xr
 
 from upwell import _attributes, _native
