@@ -64,7 +64,7 @@ def _decoded(counts: NDArray[Any], coding: Mapping[str, Any], like: np.dtype[Any
 
 def _seconds(times: NDArray[Any]) -> NDArray[np.float64]:
     unit, count = np.datetime_data(times.dtype)
-    seconds: float = np.array(count, f"m8[{unit}]") / np.timedelta64(1, "s")  # type: ignore[assignment]
+    seconds: float = np.array(count, f"m8[{unit}]") / np.timedelta64(1, "s")
     return times.astype(np.int64) * np.float64(seconds)
 
 

@@ -13,6 +13,7 @@ from xarray import conventions
 
 from upwell import _attributes, _native
 from upwell._fills import (
+    BOUNDS_KEYS,
     MARKER_KEYS,
     NOT_A_TIME,
     TIME_UNITS,
@@ -31,8 +32,17 @@ from upwell._xarray.asking import (
     check_encoding,
     spare_marker,
 )
-from upwell._xarray.coding import CODING_KEYS, SCALE_KEYS, as_announced, encode, is_time
-from upwell._xarray.times import time_encoding
+from upwell._xarray.coding import (
+    CODING_KEYS,
+    SCALE_KEYS,
+    as_announced,
+    encode,
+    is_time,
+    recode,
+    values_of,
+)
+from upwell._xarray.limits import with_limits_for
+from upwell._xarray.times import is_rough, time_encoding
 from upwell._xarray.values import MAX_LOADED_BYTES, prepared
 
 _PACKING_KEYS = (*SCALE_KEYS, *MARKER_KEYS, "_Unsigned", "dtype")
@@ -81,6 +91,20 @@ def _stored_form(variable: xr.Variable, encoding: Mapping[str, Any]) -> xr.Varia
     if "_Unsigned" in encoding:  # xarray drops it where no marker is declared.
         form.attrs["_Unsigned"] = encoding["_Unsigned"]
     return xr.Variable((), np.zeros((), stored_dtype(dtype)), form.attrs)
+
+
+def _with_markers_encoded(variable: xr.Variable) -> xr.Variable:
+    """A marker among the attributes speaks of the values, so it cannot stay there once they are
+    packed."""
+    own = {key: variable.attrs[key] for key in MARKER_KEYS if key in variable.attrs}
+    if not (own and variable.encoding.keys() & SCALE_KEYS and variable.dtype.kind in "iuf"):
+        return variable
+    known = variable.where(~xr.DataArray(variable).isin(markers(own, variable.dtype)).variable)
+    attrs = {key: value for key, value in variable.attrs.items() if key not in own}
+    has_marker = any(variable.encoding.get(key) is not None for key in MARKER_KEYS)
+    fitting = markers(own, np.dtype(variable.encoding.get("dtype", known.dtype)))
+    marker = {} if has_marker or not fitting.size else dict.fromkeys(own, fitting[0])
+    return xr.Variable(variable.dims, known.data, attrs, variable.encoding | marker)
 
 
 def _describe(
@@ -150,18 +174,39 @@ def _with_encoding(
     return variables, dict(attrs)
 
 
-def _pin_plain_bounds(variables: Mapping[str, xr.Variable], stored: Collection[str]) -> set[str]:
+def _counting(time: xr.Variable) -> dict[str, Any]:
+    known = time.attrs | time.encoding
+    return {k: known[k] for k in ("units", "calendar") if k in known and has_time_units(known)}
+
+
+def _plain_bounds(variables: Mapping[str, xr.Variable]) -> dict[str, str]:
+    """The name of each variable, by that of its bounds, if those are numbers without units."""
+    return {
+        bounds: name
+        for name, own in variables.items()
+        for key in BOUNDS_KEYS
+        if (bounds := str((own.attrs | own.encoding).get(key))) in variables
+        and not (is_time(variables[bounds]) or "units" in variables[bounds].attrs)
+    }
+
+
+def _pin_plain_bounds(
+    dataset: xr.Dataset, variables: Mapping[str, xr.Variable], stored: Collection[str]
+) -> set[str]:
     """Bounds that are still numbers count in their time's units, which therefore must not change.
-    Returns those times. Where one is stored already, the bounds get units of their own."""
+    Returns those times. Where one is stored already, or other units are asked for, the bounds get
+    units of their own."""
     pinned = set()
-    for name, time in variables.items():
-        known = time.attrs | time.encoding
-        for key in ("bounds", "climatology") if has_time_units(known) else ():
-            bounds = variables.get(str(known.get(key)))
-            if bounds is not None and not is_time(bounds) and "units" not in bounds.attrs:
-                pinned.add(name)
-                if name in stored:
-                    bounds.attrs |= {k: known[k] for k in ("units", "calendar") if k in known}
+    for bounds, name in _plain_bounds(variables).items():
+        time = variables[name]
+        if not (counting := _counting(dataset.variables[name]) or _counting(time)):
+            continue
+        pinned.add(name)
+        if is_time(time):
+            counting = {"calendar": "standard"} | counting if time.dtype != object else counting
+            time.encoding = counting | time.encoding
+        if name in stored or _counting(time) != counting:
+            variables[bounds].attrs |= counting
     return pinned
 
 
@@ -196,9 +241,11 @@ def encode_new(
         raise ValueError(f"{kept} are stored already, and keep their encoding")
     originals, attrs = _with_encoding(dataset, encoding)
     undecided = _blank_dates(dataset, originals)
-    pinned = _pin_plain_bounds(originals, stored)
+    pinned = _pin_plain_bounds(dataset, originals, stored)
     given = {
-        name: prepared(name, v, v.encoding) for name, v in originals.items() if name not in stored
+        name: _with_markers_encoded(prepared(name, v, v.encoding))
+        for name, v in originals.items()
+        if name not in stored
     }
     check_bounds_stay_exact(originals, encoding)
     bounded, result = _bounded(given), {}
@@ -228,6 +275,10 @@ def encode_new(
                 raise
             # The values have outgrown the packing of the file that they came from.
             described, cells = _describe(name, variable, _unpacked(own), False)
+        if (source := dataset.variables[name].encoding).keys() & SCALE_KEYS:
+            old_type, new = np.dtype(source.get("dtype", variable.dtype)), described.attrs
+            described.attrs = with_limits_for(new, old_type, source, described.dtype, new)
+        described.notes |= {"rough": True} if is_rough(dataset.variables[name]) else {}
         described.notes |= {"text": True} if is_text else {}
         described.notes |= {"any_calendar": True} if name in undecided - bounded.keys() else {}
         described.notes |= {"narrowed": True} if _is_narrowed(variable, described) else {}
@@ -289,6 +340,11 @@ def _blank(variable: xr.Variable, dtype: np.dtype[Any], attrs: Mapping[str, Any]
     return xr.Variable(variable.dims, np.full(variable.shape, None).astype(kind))
 
 
+def _is_raw(attrs: Mapping[str, Any]) -> bool:
+    """Whether the cells are packed, marked as missing, or count time, in their own way."""
+    return bool(attrs.keys() & _PACKING_KEYS) or has_time_units(attrs)
+
+
 def _encode_as(
     name: str,
     variable: xr.Variable,
@@ -310,12 +366,10 @@ def _encode_as(
     variable = variable.transpose(*dims)
     if variable.dtype == dtype and _same_coding(ours, theirs):
         return as_announced(name, variable, ours)
-    if variable.dtype.kind in "iuf":  # It may be packed, or count time, in its own way.
-        variable.attrs = theirs
-        if variable.chunks is not None and theirs.keys() & CODING_KEYS:  # Decoding drops masks.
-            variable.data = as_announced(name, variable, theirs)
-        decoded = conventions.decode_cf_variable(name, variable, decode_timedelta=False)
-        variable = prepared(name, decoded, ours) if theirs.keys() & CODING_KEYS else variable
+    if variable.dtype.kind in "iufSU" and _is_raw(theirs):
+        sample = values_of(np.zeros(1, variable.dtype), theirs)
+        _check_suits(name, sample, dtype, ours)
+        return recode(name, variable, theirs, dtype, ours)
     _check_suits(name, variable, dtype, ours)
     return encode(name, variable, dtype, ours)
 
@@ -325,8 +379,10 @@ def encode_like(
 ) -> dict[str, Any]:
     """The cells of each variable that has a stored array, as that holds them, whatever its own
     order of dimensions, units of time or packing."""
-    ours = with_bounds({name: cf_attrs(info.spec) for name, info in arrays.items()})
-    theirs = with_bounds({name: variable.attrs for name, variable in given.items()})
+    ours = with_bounds({name: cf_attrs(info.spec) for name, info in arrays.items()}, BOUNDS_KEYS)
+    theirs = {name: variable.attrs for name, variable in given.items()}
+    for bounds, time in _plain_bounds(given).items():
+        theirs[bounds] = _counting(given[time]) | theirs[bounds]
     return {
         name: _encode_as(name, variable, arrays[name].spec, ours[name], theirs[name])
         for name, variable in given.items()

@@ -1,4 +1,4 @@
-"""Finds the stored times that given ones stand for, since floats can count one time in many ways."""
+"""Finds the stored times that given ones stand for, since floats count one time in many ways."""
 
 from typing import Any
 

@@ -20,9 +20,7 @@ from upwell._cluster import URL_SCHEME, Cluster
 from upwell._commit import Draft, commit
 from upwell._group import Group
 from upwell._interrupts import threads
-from upwell._meanings import contradiction
 from upwell._staging import Staging
-from upwell._xarray.coding import CODING_KEYS
 from upwell._xarray.parts import Write, check_block
 
 WRITE_THREADS = 8
@@ -81,13 +79,10 @@ class Meaning:
         self._attributes = self._attributes | attributes
 
     def check(self, info: _native.ArrayInfo) -> None:
-        if info.spec.attributes == self._attributes:
-            return
-        now, then = map(_attributes.decode, (info.spec.attributes, self._attributes))
-        if _attributes.note(self._attributes, "any_calendar"):  # The append itself settles it.
-            now["calendar"] = then["calendar"]
-        changed = (key for key in CODING_KEYS if repr(now.get(key)) != repr(then.get(key)))
-        if key := next(changed, None) or contradiction(now, then, is_mapping="crs_wkt" in then):
+        now, then = info.spec.attributes, self._attributes
+        if _attributes.note(then, "any_calendar"):  # The append itself settles it.
+            now = now | {"calendar": then["calendar"]}
+        if key := _native.changed_meaning(then, now):
             raise ValueError(
                 f"the {key} of {info.spec.name!r} has changed meanwhile; write the data again"
             )
@@ -136,7 +131,7 @@ class Window:
         cells, box = np.asarray(cells), self.place(key)
         # Dask's chunks may be larger than a node's memory.
         for part in self.parts(_whole(cells), 4 * BLOCK_BYTES):
-            commit(self._array._session, partial(self.write, _inside(box, part), cells[part]))
+            commit(self.array._session, partial(self.write, _inside(box, part), cells[part]))
 
     def write(self, box: Box, cells: Any, draft: Draft) -> None:
         for guard in _concerning(self._guards, [self.array]):
