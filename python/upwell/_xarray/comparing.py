@@ -225,8 +225,10 @@ class Update:
                 offers.append(offer)
         self._check_region_is_used(offers)
         verdict = compare(stored, offers, beside=self.beside, adds=self.adds, remedy=_REMEDY)
-        for offer in () if self.adds else (*verdict.written, *verdict.appended):
-            if offer.path in redefined:
+        for offer in (*verdict.written, *verdict.appended):
+            info = cells[offer.path].array._native.info()
+            meanings[info.id].is_written_label = info.spec.name in stored.labelled
+            if offer.path in redefined and not self.adds:
                 raise ValueError(
                     f"{offer.path!r} differs between {redefined[offer.path].origin} and "
                     f"{self.contents.name!r}; convert the data, or replace it all with mode='a'"

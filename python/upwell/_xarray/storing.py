@@ -73,6 +73,7 @@ class Meaning:
 
     def __init__(self, array: Array, info: _native.ArrayInfo) -> None:
         self._array, self.id, self._attributes = array, info.id, info.spec.attributes
+        self.is_written_label = False
 
     def allow(self, attributes: dict[str, str]) -> None:
         """Those that the write has set itself."""
@@ -91,7 +92,10 @@ class Meaning:
         """The log counts a change of them as a restart."""
         info = draft.info(self._array._native)
         self.check(info)
-        draft.expect_labels(info)
+        if self.is_written_label:  # A commit may not rely on labels that its tickets rewrite.
+            draft.expect_shape(info)
+        else:
+            draft.expect_labels(info)
 
 
 class Guard(Protocol):
