@@ -20,7 +20,8 @@ namespace {
 constexpr int kMaxNumberDepth = 16;
 
 // From JSON as python/upwell/_attributes.py writes it.
-void CollectNumbers(const nlohmann::json& value, Level level, AttributeNumbers& numbers, int depth = 0) {
+void CollectNumbers(const nlohmann::json& value, Level level, AttributeNumbers& numbers,
+                    int depth = 0) {
   if (depth > kMaxNumberDepth) return;
   if (value.is_number_unsigned()) {
     numbers.push_back(value.get<std::uint64_t>());
@@ -94,7 +95,8 @@ std::optional<std::string> CellEqualTo(long double number, std::string_view dtyp
   return bytes;
 }
 
-std::vector<std::string> MarkersOf(const Attributes& attributes, std::string_view dtype, Level level) {
+std::vector<std::string> MarkersOf(const Attributes& attributes, std::string_view dtype,
+                                   Level level) {
   std::vector<std::string> markers;
   for (const char* key : {"_FillValue", "missing_value"}) {
     for (const long double number : NumbersOf(attributes, key, level)) {

@@ -15,12 +15,14 @@ using AttributeNumbers = std::vector<long double>;  // Holds any 64-bit integer 
 
 // Empty if it is missing. Whatever is no number is left out. So are, below level 6, big-endian
 // NumPy floats that are not all finite, and NumPy's numbers beside Python's NaN or Infinity.
-AttributeNumbers NumbersOf(const Attributes& attributes, const std::string& key, Level level = kNewestLevel);
+AttributeNumbers NumbersOf(const Attributes& attributes, const std::string& key,
+                           Level level = kNewestLevel);
 
 // The cell of that type that equals `number`, or with `rounds` the float nearest to it.
 std::optional<std::string> CellEqualTo(long double number, std::string_view dtype, bool rounds);
 
 // The cells of that type that `_FillValue`, and then `missing_value`, declare to be missing.
-std::vector<std::string> MarkersOf(const Attributes& attributes, std::string_view dtype, Level level = kNewestLevel);
+std::vector<std::string> MarkersOf(const Attributes& attributes, std::string_view dtype,
+                                   Level level = kNewestLevel);
 
 }  // namespace upwell

@@ -95,7 +95,8 @@ void Rounding::ApplyTo(std::span<std::byte> cells) const {
     for (const std::uint64_t wide : spared_.markers) {
       const auto marker = RankOf(static_cast<Bits>(wide));  // To readers, both zeros are equal.
       for (std::size_t i = 0; i < count; ++i)
-        rounded[i] = RankOf(given[i]) == marker || RankOf(rounded[i]) == marker ? given[i] : rounded[i];
+        rounded[i] =
+            RankOf(given[i]) == marker || RankOf(rounded[i]) == marker ? given[i] : rounded[i];
     }
     for (const std::uint64_t wide : spared_.limits) {
       const auto limit = RankOf(static_cast<Bits>(wide));

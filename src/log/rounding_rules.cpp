@@ -122,7 +122,8 @@ Status CheckRoundedArrays(const LogState& state, const Catalog& after,
                    "rounded; create it without keep_bits",
                    array->spec.name);
     }
-    if (old && MayHoldCells(*old) && !SparedIn(state.level, *old).Includes(SparedIn(state.level, *array))) {
+    if (old && MayHoldCells(*old) &&
+        !SparedIn(state.level, *old).Includes(SparedIn(state.level, *array))) {
       return Error(Code::kInvalidArgument,
                    "the cells of '{}' were rounded without this marker or limit of valid values, "
                    "so it would hide the wrong ones; give it before the first write",
@@ -134,7 +135,8 @@ Status CheckRoundedArrays(const LogState& state, const Catalog& after,
 
 void NoteNewMarkers(const LogState& state, const ArrayEntry& old, ArrayEntry& array) {
   if (state.level >= Level::kRelease05 && array.spec.keep_bits &&
-      !std::ranges::includes(SparedIn(state.level, old).markers, SparedIn(state.level, array).markers)) {
+      !std::ranges::includes(SparedIn(state.level, old).markers,
+                             SparedIn(state.level, array).markers)) {
     array.marked_at = state.version;
   }
 }

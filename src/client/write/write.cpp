@@ -383,7 +383,7 @@ Task<Status> CheckShapesNow(Client& client, const Transaction& transaction) {
         UPWELL_CO_LET(known, co_await RefreshArray(client, ArrayId{expected[i].array}));
         const auto facts = known->facts();
         const bool same = facts->entry.shape_version == Version{expected[i].shape_version} ||
- expected[i].restarts == facts->entry.steps.restarts;
+                          expected[i].restarts == facts->entry.steps.restarts;
         co_return same ? Status() : ShapeChanged(facts->entry);
       });
 }
