@@ -27,7 +27,7 @@ from upwell._session import Session
 from upwell._spec import dims_of, equal_cells, stand_for
 from upwell._xarray.encoding import encode_like
 from upwell._xarray.matching import as_stored
-from upwell._xarray.storing import Meaning
+from upwell._xarray.meaning import Meaning
 from upwell._xarray.times import is_rough
 
 Region = str | Mapping[str, Any]

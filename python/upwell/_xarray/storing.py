@@ -13,7 +13,7 @@ from typing import Any, Protocol
 import dask.array as da
 import numpy as np
 
-from upwell import _attributes, _native
+from upwell import _native
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, shape_of_box
 from upwell._cluster import URL_SCHEME, Cluster
@@ -21,6 +21,7 @@ from upwell._commit import Draft, commit
 from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._staging import Staging
+from upwell._xarray.meaning import Meaning
 from upwell._xarray.parts import Write, check_block
 
 WRITE_THREADS = 8
@@ -66,36 +67,6 @@ class Label:
         if info.shape_version != self._shape_version and self._read() != self._digest:
             raise ValueError(f"{info.spec.name!r} has changed meanwhile; no more is written")
         self._shape_version = info.shape_version
-
-
-class Meaning:
-    """The attributes of an array that a write's cells were encoded for, or compared with."""
-
-    def __init__(self, array: Array, info: _native.ArrayInfo) -> None:
-        self._array, self.id, self._attributes = array, info.id, info.spec.attributes
-        self.is_written_label = False
-
-    def allow(self, attributes: dict[str, str]) -> None:
-        """Those that the write has set itself."""
-        self._attributes = self._attributes | attributes
-
-    def check(self, info: _native.ArrayInfo) -> None:
-        now, then = info.spec.attributes, self._attributes
-        if _attributes.note(then, "any_calendar"):  # The append itself settles it.
-            now = now | {"calendar": then["calendar"]}
-        if key := _native.changed_meaning(then, now):
-            raise ValueError(
-                f"the {key} of {info.spec.name!r} has changed meanwhile; write the data again"
-            )
-
-    def guard(self, draft: Draft) -> None:
-        """The log counts a change of them as a restart."""
-        info = draft.info(self._array._native)
-        self.check(info)
-        if self.is_written_label:  # A commit may not rely on labels that its tickets rewrite.
-            draft.expect_shape(info)
-        else:
-            draft.expect_labels(info)
 
 
 class Guard(Protocol):
