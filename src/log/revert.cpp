@@ -299,6 +299,7 @@ class Reverter {
     entry.steps.restarts = latest.steps.restarts;
     entry.steps.withdrawals = latest.steps.withdrawals;
     entry.marked_at = latest.marked_at;
+    entry.spec.keep_bits = latest.spec.keep_bits;  // Only the rise to level 6 changes it.
     entry.reverted_at = latest.reverted_at;
     entry.reached_shape = latest.reached_shape;
   }

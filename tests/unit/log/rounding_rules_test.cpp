@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "log/level.h"
+#include "log/moments.h"
 #include "log/prepared.h"
+#include "log/revert.h"
 #include "unit/log/test_log.h"
 
 namespace upwell {
@@ -130,6 +132,26 @@ TEST_P(RoundingRules, TimesThatWereRoundedKeepAllBitsAfterAnUpgrade) {
   LogState raised = state();
   RaiseLevel(raised, Level::kRelease06);
   EXPECT_EQ(raised.catalog->Find(rounded)->spec.keep_bits, holds_times ? 23 : 8);
+}
+
+TEST_P(RoundingRules, ARevertBringsNoRoundingOfTimesBack) {
+  const bool holds_times = Set(rounded, "units", R"("days since 1850-01-01")").ok();
+  const auto raise = [this](Level level) {
+    LogState raised = state();
+    RaiseLevel(raised, std::max(level, raised.level));
+    machine.Restore(raised);
+  };
+  raise(Level::kRelease05);
+  ASSERT_TRUE(Set(rounded, "long_name", R"("sea")").ok());
+  const MomentPtr moment = MomentsOf(*state().catalog, "g").at(0);
+  raise(Level::kRelease06);
+  pb::Record record = NewChange();
+  pb::HistoryEdit& edit = *record.mutable_change()->add_edits()->mutable_history();
+  edit.set_name("g");
+  edit.mutable_revert()->set_moment(NameOfMoment(*moment));
+  edit.mutable_revert()->set_plan(PlanRevert(state(), "g", *moment)->digest);
+  Accept(record);
+  EXPECT_EQ(state().catalog->Find(rounded)->spec.keep_bits, holds_times ? 23 : 8);
 }
 
 TEST_P(RoundingRules, AnyTextMayStandInAnAttribute) {
