@@ -13,7 +13,7 @@ an object that is deleted when the archive is full could stand in for the reserv
 
 **Why no order of steps helps.** The archive must always hold one whole moment, no earlier than the last flush. Every moment before the delete has the
 deleted array, and every later one has all the writes that wait. To pass from one to the other, it must hold both for an instant. In the test that is
-8 + 72 + 40 MiB, on a file system of 112 MiB. Refusing writes for which the archive has no room would prevent the state, but writes must collect on the
+8 + 48 + 40 MiB and their parity, on a file system with some 95 MiB for files. Refusing writes for which the archive has no room would prevent the state, but writes must collect on the
 disks while the archive is full. What remains is to keep the log's records in the archive and teach `recover` to replay them from the journals. That has not been tried.
 
 **In 0.6.0,** [history, and all that was written and deleted since the recovery point, is freed](freeing-a-full-archive.md) however much waits, also under a quota. What stays open is an array that the point itself has.

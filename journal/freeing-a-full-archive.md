@@ -26,6 +26,9 @@ that room as objects in `ballast/`: 4 MiB or so with 64 shards, plus one pack. T
 | Sweep the logged roots at the old checkpoint | Shards have moved past it by the time that the archive is full. |
 | Let shards retry freely | Their uploads take the reserve in turn. A retry waits until what it last tried to add would fit, and a failed one removes its objects at once. |
 
+**Cost.** A write and flush of 256 MiB to an archive with room took 2.8, 2.7 and 5.1 s on 0.5.0, and 2.4, 4.0 and 2.3 s in turn with it. For 1 MiB it was 0.19, 0.33 and 2.2 s against 0.25, 0.21 and 0.20 s.
+The machine was far too busy to show a small difference.
+
 **Still open.** [The point and the writes that wait must fit side by side.](bug-full-archive-behind-a-backlog.md)
 
 **Tests.** `Room.*` and `TightArchive.*`. `TheRecoveryPointStaysWholeAndKeepsWhatWasReplacedSince` checks every block of the point each second, with the committer killed midway.

@@ -288,7 +288,8 @@ class Node {
   // Anyone may flush, so it names no array.
   std::string FlushObstacle() const {
     const Status failure = archiver_.trouble();
-    if (failure.code() == Code::kNoSpace) return failure.message();
+    if (failure.code() == Code::kNoSpace)
+      return history_room_.MayMakeRoom() ? "" : failure.message();
     for (const Status& cause : {pulse_.trouble(), checkpointer_.trouble(), archive_.silence()}) {
       if (!cause.ok() && (!failure.ok() || log_.IsCommitter())) return cause.message();
     }

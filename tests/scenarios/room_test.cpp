@@ -151,6 +151,22 @@ TEST_P(Room, HistoryThatWasNeverArchivedGivesWayInAClosedCluster) {
   ExpectSoundPoint(archive_);
 }
 
+TEST_P(Room, AnImpatientFlushWaitsWhileHistoryGivesWay) {
+  Store("scratch", Steps(48), 's');
+  Delete("scratch");
+  const auto flush = [](Client& client) -> Task<Status> {
+    pb::AdminRequest request;
+    request.set_flush(true);
+    for (AdminProgress last; !last.done;) {
+      UPWELL_CO_LET(next, co_await Administer(client, request, last));
+      last = next;
+    }
+    co_return Status();
+  };
+  User& user = scenario_.AddUser("user", {.timeout = 2s});
+  EXPECT_EQ(scenario_.Await(Scenario::Start(user, flush(*user.client))).message(), "");
+}
+
 TEST_P(Room, TheRecoveryPointStaysWholeAndKeepsWhatWasReplacedSince) {
   Store("old", Steps(10), 'o');
   Store("data", Steps(16), '1');

@@ -13,7 +13,7 @@ void FlushObstacles::Hear(const pb::HeartbeatRequest& vitals) {
   std::erase_if(reports_, [&](const auto& entry) {
     return entry.first == member || !Counts(entry.first, entry.second);
   });
-  if (!vitals.flush_obstacle().empty())
+  if (!vitals.flush_obstacle().empty() || vitals.archive_is_full())
     reports_[member] = {vitals.flush_obstacle(), vitals.archive_is_full(), vitals.lacks_pieces()};
 }
 
@@ -30,7 +30,7 @@ bool FlushObstacles::ArchiveIsFull() const {
 std::string FlushObstacles::Describe() const {
   const LogState& state = log_.state();
   for (const auto& [member, report] : reports_) {
-    if (!Counts(member, report)) continue;
+    if (!Counts(member, report) || report.obstacle.empty()) continue;
     const auto is_awaited = [](const auto& entry) { return entry.second->awaited(); };
     if (!report.archive_is_full &&
         (report.lacks_pieces || std::ranges::any_of(state.lost, is_awaited))) {

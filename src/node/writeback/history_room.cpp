@@ -15,17 +15,23 @@ constexpr std::int64_t kLeastWorthwhileBytes = 256 * kKiB;
 constexpr int kCalmPeriods = 2;
 constexpr int kCalmPeriodsWhenFull = 4;
 constexpr int kRestsPerCount = 20;
+constexpr int kRestsPerCountWhenFull = 2;
+// A round that takes longer may lack even the room that it takes to free more.
+constexpr int kMostPeriodsPerRound = 30;
 
 }  // namespace
 
 void HistoryRoom::OnRecord(const AppliedRecord& applied) {
   const auto& edits = applied.record.change().edits();
-  if (applied.outcome.status.ok() && !edits.empty() && edits[0].history().has_forget_through())
+  if (applied.outcome.status.ok() && !edits.empty() && edits[0].history().has_forget_through()) {
     gave_way_at_ = applied.outcome.version;
+    hopeful_until_ = Now() + kMostPeriodsPerRound * options_.upkeep_period;
+  }
 }
 
 // What has been freed already may be enough, so it waits until that has been deleted.
 Task<> HistoryRoom::Run() {
+  const Duration longest_round = kMostPeriodsPerRound * options_.upkeep_period;
   std::optional<Version> freed_before_full;
   for (MonotonicTime busy_at = Now();;) {
     co_await Sleep(options_.upkeep_period / 2);
@@ -34,6 +40,7 @@ Task<> HistoryRoom::Run() {
     if (full && !freed_before_full) {
       freed_before_full = log_.state().last_freed;
       busy_at = Now();
+      if (!log_.state().catalog->moments().empty()) hopeful_until_ = Now() + longest_round;
     }
     const Collector::Progress collected = collector_.progress();
     if (collected.freed_through < std::max(gave_way_at_, freed_before_full.value_or(Version{})))
@@ -71,7 +78,8 @@ Task<Status> HistoryRoom::GiveWayToWaitingWrites() {
   std::int64_t waiting_bytes = 0;
   const MonotonicTime began = Now();
   const Status counted = co_await Count(held, /*at_once=*/true, waiting_bytes);
-  rests_until_ = Now() + kRestsPerCount * (Now() - began) + kCalmPeriods * options_.upkeep_period;
+  rests_until_ =
+      Now() + kRestsPerCountWhenFull * (Now() - began) + kCalmPeriods * options_.upkeep_period;
   UPWELL_CO_TRY(counted);
   if (!roots_.room().IsFull() || ForAllShards(log_, held.total_bytes()) < kLeastWorthwhileBytes)
     co_return Status();

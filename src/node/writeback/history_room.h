@@ -28,6 +28,9 @@ class HistoryRoom {
   Task<> Run();
   Task<> JoinRepeatsWhileWritersWait(const PieceStore& pieces);
 
+  // Whether write-back may soon get room from history, so that a flush should wait on.
+  bool MayMakeRoom() const { return Now() < hopeful_until_; }
+
  private:
   Task<Status> GiveWayToWaitingWrites();
   Task<Status> LeaveRoomFree();
@@ -46,6 +49,7 @@ class HistoryRoom {
   RootWriter& roots_;
   const Collector& collector_;
   Version gave_way_at_{};
+  MonotonicTime hopeful_until_ = MonotonicTime::min();
   // A count reads the whole index, so each of the two kinds is followed by a rest.
   MonotonicTime rests_until_ = MonotonicTime::min();
   MonotonicTime counts_again_at_ = MonotonicTime::min();

@@ -18,7 +18,7 @@ def story(c):
     c.archive = disk.path / "archive"
     c.found(3, checkpoint_interval="1s", disk="256MiB", shards=64)
     cluster, random = c.connect(), np.random.default_rng(0)
-    steps = {"kept": 8, "old": 72, "new": 40}
+    steps = {"kept": 8, "old": 48, "new": 40}
     arrays = {
         name: cluster.create_array(name, (count, 1024, 1024), "uint8", chunks=(1, 128, 128))
         for name, count in steps.items()
