@@ -314,7 +314,7 @@ CHANGES = {
 }
 
 
-@pytest.mark.parametrize("before", ["check_write_size"])
+@pytest.mark.parametrize("before", ["check_write_size", "runs_holding"])
 @pytest.mark.parametrize("change", CHANGES)
 def test_an_append_goes_by_the_dataset_as_it_is_at_its_commit(
     load, tmp_path, monkeypatch, change, before
