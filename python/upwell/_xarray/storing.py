@@ -21,7 +21,8 @@ from upwell._commit import Draft, commit
 from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._staging import Staging
-from upwell._xarray.parts import Write
+from upwell._xarray.meaning import Meaning
+from upwell._xarray.parts import Write, check_block
 
 WRITE_THREADS = 8
 CHUNK_COST_BYTES = 16 << 10  # So blocks that share a commit have at most 512 chunks.
@@ -47,7 +48,8 @@ class Label:
 
     def __init__(self, array: Array, box: Box) -> None:
         self.array, self._box = array, box
-        self._shape_version = array._native.refresh().shape_version
+        info = array._native.refresh()
+        self._shape_version, self._meaning = info.shape_version, Meaning(array, info)
         self._digest = self._read()
 
     def _read(self) -> bytes:
@@ -61,7 +63,7 @@ class Label:
     def guard(self, draft: Draft) -> None:
         """Whatever changes a label gives its array another shape version."""
         info = draft.info(self.array._native)
-        draft.expect_labels(info)
+        self._meaning.guard(draft)
         if info.shape_version != self._shape_version and self._read() != self._digest:
             raise ValueError(f"{info.spec.name!r} has changed meanwhile; no more is written")
         self._shape_version = info.shape_version
@@ -72,11 +74,17 @@ class Guard(Protocol):
         """Adds a condition to the commit of a block, or raises."""
 
 
+def _concerning(guards: Sequence[Guard], arrays: Iterable[Array]) -> list[Guard]:
+    """A block does not depend on what other variables mean."""
+    ids = {array._native.info().id for array in arrays}
+    return [guard for guard in guards if not isinstance(guard, Meaning) or guard.id in ids]
+
+
 class Window:
     """A region of an array, as a target for dask. Writes need no lock, however they line up."""
 
     def __init__(self, array: Array, box: Box, guards: Sequence[Guard]) -> None:
-        self._array, self._box, self._guards = array, box, guards
+        self.array, self._box, self._guards = array, box, guards
 
     def __dask_tokenize__(self) -> str:
         return uuid.uuid4().hex  # Dask must not skip a write because it has seen the same before.
@@ -85,25 +93,25 @@ class Window:
         return _inside(self._box, key)
 
     def parts(self, key: Box, goal_bytes: int = BLOCK_BYTES) -> Iterator[Box]:
-        shape, array = shape_of_box(key), self._array
+        shape, array = shape_of_box(key), self.array
         block = grown(array.chunks, shape, array.dtype.itemsize, goal_bytes)
         return (_inside(key, part) for part in boxes(shape, block))
 
     def cost_bytes(self, key: Box) -> int:
-        spans = zip(self.place(key), self._array.chunks, strict=True)
+        spans = zip(self.place(key), self.array.chunks, strict=True)
         chunks = math.prod((span.stop - 1) // n - span.start // n + 1 for span, n in spans)
-        return math.prod(shape_of_box(key)) * self._array.dtype.itemsize + chunks * CHUNK_COST_BYTES
+        return math.prod(shape_of_box(key)) * self.array.dtype.itemsize + chunks * CHUNK_COST_BYTES
 
     def __setitem__(self, key: Box, cells: Any) -> None:
         cells, box = np.asarray(cells), self.place(key)
         # Dask's chunks may be larger than a node's memory.
         for part in self.parts(_whole(cells), 4 * BLOCK_BYTES):
-            commit(self._array._session, partial(self.write, _inside(box, part), cells[part]))
+            commit(self.array._session, partial(self.write, _inside(box, part), cells[part]))
 
     def write(self, box: Box, cells: Any, draft: Draft) -> None:
-        for guard in self._guards:
+        for guard in _concerning(self._guards, [self.array]):
             guard.guard(draft)
-        draft.write(draft.info(self._array._native), box, cells)
+        draft.write(draft.info(self.array._native), box, cells)
 
 
 def _whole(cells: Any) -> Box:
@@ -136,7 +144,7 @@ def _batches(blocks: Iterable[Block]) -> Iterator[tuple[Block, ...]]:
 def write_from_memory(writes: list[Write], guards: Sequence[Guard] = ()) -> None:
     def write(*batch: Block) -> None:
         def build(draft: Draft) -> None:
-            for guard in guards:
+            for guard in _concerning(guards, [window.array for window, *_ in batch]):
                 guard.guard(draft)
             for window, part, cells in batch:
                 window.write(window.place(part), np.asarray(cells), draft)
@@ -152,13 +160,24 @@ def write_from_memory(writes: list[Write], guards: Sequence[Guard] = ()) -> None
     in_threads(write, _batches(blocks))
 
 
+def _as_promised(cells: Any, lengths: Any, block_id: tuple[int, ...]) -> Any:
+    check_block(cells, tuple(own[at] for own, at in zip(lengths, block_id, strict=True)))
+    return cells
+
+
+def _checked(cells: da.Array) -> Any:
+    """Dask stores blocks of any shape, and passes over empty ones."""
+    meta = np.empty((0,) * cells.ndim, cells.dtype)
+    return cells.map_blocks(partial(_as_promised, lengths=cells.chunks), meta=meta)
+
+
 def write_hidden(staging: Staging, writes: list[Write]) -> None:
     """Fills its arrays. A block that comes after they have got their names is refused."""
     write_from_memory([write for write in writes if not isinstance(write[2], da.Array)])
     if lazy := [write for write in writes if isinstance(write[2], da.Array)]:
         gate = staging.open_gate()
         windows: list[Any] = [Window(array, box, [gate]) for array, box, _ in lazy]
-        da.store([cells for *_, cells in lazy], windows, lock=False)
+        da.store([_checked(cells) for *_, cells in lazy], windows, lock=False)
 
 
 def _referents(holder: Any) -> list[Any]:
