@@ -51,19 +51,20 @@ def _index(session: Session, info: _native.ArrayInfo, dim: str, name: str) -> _n
     return None
 
 
-def coordinate_of(array: Any, dim: str) -> _native.Array | None:
+def coordinate_of(array: Any, dim: str, name: str) -> _native.Array | None:
     """Arrays at the top level are unrelated."""
     info = array._native.info()
-    return _coordinate(array._session, info, dim) if "/" in info.spec.name else None
+    return _index(array._session, info, dim, name) if "/" in info.spec.name else None
 
 
-def labels_of(array: Any, dim: str) -> Any:
-    """Those of a handle's dimension, or None."""
+def labels_of(array: Any, dim: str, name: str) -> Any:
+    """Those of that name along a handle's dimension, or None."""
     import xarray as xr  # It takes over a second to load.
 
-    if (coordinate := coordinate_of(array, dim)) is None:
+    if (coordinate := coordinate_of(array, dim, name)) is None:
         return None
-    return xr.open_dataset(type(array)(array._session, coordinate), engine="upwell").indexes[dim]
+    stored = xr.open_dataset(type(array)(array._session, coordinate), engine="upwell")
+    return stored.variables[name].to_index()
 
 
 def _are_numbers(labels: Any) -> bool:

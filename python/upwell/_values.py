@@ -22,7 +22,16 @@ class Labelled:
     """What an xarray value says of its cells."""
 
     sizes: Mapping[Any, int]
-    indexes: Mapping[tuple[Any, Any], Any]  # By their dimension and their own name.
+    indexes: Mapping[tuple[Any, Any], Any]
+
+
+def indexes_of(value: Any) -> dict[tuple[Any, Any], Any]:
+    """Those of an xarray value, by their dimension and their own name."""
+    return {
+        (name if name in value.dims else value.coords[name].dims[0], name): index
+        for name, index in getattr(value, "indexes", {}).items()
+        if name in value.dims or index.nlevels == 1
+    }
 
 
 def _are_unnamed(dims: Collection[Any]) -> bool:
@@ -58,12 +67,7 @@ class Values:
             return self._cast(copy.deepcopy(value) if self._copier else value)
         if isinstance(getattr(value, "dims", None), tuple):
             sizes = dict(zip(value.dims, value.shape, strict=True))
-            indexes = {
-                (name if name in sizes else value.coords[name].dims[0], name): index
-                for name, index in getattr(value, "indexes", {}).items()
-                if name in sizes or index.nlevels == 1
-            }
-            self.labelled.append(Labelled(sizes, indexes))
+            self.labelled.append(Labelled(sizes, indexes_of(value)))
         return self._convert_array(value)
 
     def _convert_list(self, items: list[Any]) -> Any:

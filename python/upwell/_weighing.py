@@ -13,6 +13,7 @@ from upwell import _native, _reducing
 from upwell._labels import coordinate_of, labels_of
 from upwell._session import Session
 from upwell._steps import kept_runs
+from upwell._values import indexes_of
 from upwell.errors import NotFound, OutcomeUnknown, PermissionDenied, Unavailable
 
 
@@ -136,13 +137,13 @@ def with_their_labels(array: Any, weights: Any) -> Iterator[tuple[Any, Any]]:
     """The handle and its weights, of one version with the labels that match them."""
     session, kind = array._session, type(array)
     is_handle = isinstance(weights, kind)
-    by_label = getattr(weights, "indexes", {})
+    by_label = list(indexes_of(weights))
     if is_handle and posixpath.dirname(weights.name) != posixpath.dirname(array.name):
-        by_label = weights.dims
+        by_label = [(dim, dim) for dim in weights.dims]
     named = _named(array, weights)
     is_stored = isinstance(named, StoredWeights) and _share_versions(session, named.session)
     owners = [array, weights] if is_handle and is_stored else [array]
-    found = (coordinate_of(owner, dim) for owner in owners for dim in by_label)
+    found = (coordinate_of(owner, *index) for owner in owners for index in by_label)
     if session.snapshot or not (coordinates := [one for one in found if one is not None]):
         yield array, _matched(array, weights, named)
         return
@@ -166,14 +167,15 @@ def _named(array: Any, weights: Any) -> Any:
 def _matched(array: Any, weights: Any, named: Any) -> Any:
     """Weights that name their dimensions, with each tied to the cell of `array` that it is for: by
     its label if both have labels, and by its index if it is a handle of the array's length."""
-    labels, places = dict(getattr(weights, "indexes", {})), dict[str, Any]()
+    labels, places = indexes_of(weights), dict[str, Any]()
     if isinstance(weights, type(array)):
         sizes = dict(zip(array.dims, array.shape, strict=True))
         for dim, length in zip(weights.dims, weights.shape, strict=True):
             places |= {dim: np.arange(length)} if sizes.get(dim) == length else {}
         if posixpath.dirname(weights.name) != posixpath.dirname(array.name):
-            labels = {dim: labels_of(weights, dim) for dim in weights.dims}
-    for dim in weights.dims:
-        if (theirs := labels.get(dim)) is not None and (ours := labels_of(array, dim)) is not None:
+            labels = {(dim, dim): labels_of(weights, dim, dim) for dim in weights.dims}
+    for dim, name in sorted(labels, key=lambda index: index[0] == index[1]):  # Its own index wins.
+        theirs = labels[dim, name]
+        if theirs is not None and (ours := labels_of(array, dim, name)) is not None:
             places[dim] = np.arange(len(ours)) if ours.equals(theirs) else theirs.get_indexer(ours)
     return replace(named, places=places)

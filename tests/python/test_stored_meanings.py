@@ -200,6 +200,7 @@ def test_an_index_with_a_name_of_its_own_is_compared(store, name, url):
     with pytest.raises(ValueError, match="Cork"):
         store[name]["tide"][:] = tides([4.0, 3.0], ["Cork", "Brest"])
     assert store[name]["tide"][:].tolist() == [3, 4]
+    assert store[name]["tide"].reduce("sum", weights=tides([1, 0], ["Cork", "Brest"])) == 4
 
 
 @pytest.mark.parametrize(
