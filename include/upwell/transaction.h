@@ -45,6 +45,9 @@ struct SetAttributes {
   std::string group = {};
   Attributes set = {};
   std::vector<std::string> erase = {};
+  // The commit fails with kShapeChanged unless these have those values. An absent one counts as
+  // empty. A cluster whose upgrade from 0.5.0 is unfinished ignores them.
+  Attributes expected = {};
 };
 // Shapes only grow. An extent of -1 stays as it is.
 struct Resize {
@@ -213,6 +216,14 @@ struct RankPart {
   bool timed_out = false;  // With `abandoned`: the cluster is silent, so it is only told briefly.
 };
 
+// The labels that a part's cells belong under, where the stored coordinate has none to compare.
+// The commit is refused if another of its parts writes other labels there.
+struct AssumedLabels {
+  std::uint64_t coordinate = 0;
+  std::vector<std::int64_t> indices = {};
+  std::string cells = {};  // One label for each index, or none if the coordinate cannot hold them.
+};
+
 // The edits apply in order, then the writes. It is refused whole if it would leave two arrays of
 // one group or run with different lengths for a dimension of the same name.
 struct Transaction {
@@ -224,6 +235,7 @@ struct Transaction {
   std::optional<RankPart> share = {};
   bool keeps_all_bits =
       false;  // Despite `ArraySpec::keep_bits`, for cells that were stored before.
+  std::vector<AssumedLabels> assumed_labels = {};
 };
 
 }  // namespace upwell

@@ -78,6 +78,15 @@ void BindTransaction(nb::module_& module) {
       .def("rename", AddEdit<edit::Rename, Name, Name, bool>, nb::arg(), nb::arg(),
            nb::arg("replace") = false)
       .def("set_attributes", AddEdit<edit::SetAttributes, Id, Name, Attributes, std::vector<Name>>)
+      .def("expect_attributes",
+           [](Transaction& self, Id array, Name group, Attributes expected) {
+             self.edits.emplace_back(edit::SetAttributes{
+                 .array = array, .group = std::move(group), .expected = std::move(expected)});
+           })
+      .def("assume_labels",
+           [](Transaction& self, Id coordinate, std::vector<Step> indices, const nb::bytes& cells) {
+             self.assumed_labels.push_back({coordinate, std::move(indices), FromBytes(cells)});
+           })
       .def("resize", AddEdit<edit::Resize, Id, std::vector<std::int64_t>>)
       .def("drop", [](Transaction& self, const ArrayInfo& array, Step start,
                       Step stop) { AddDrops({&array}, start, stop, self); })

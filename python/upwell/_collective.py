@@ -148,6 +148,7 @@ class Collective:
         self, number: int, steps: list[Callable[[Draft], object]] | None, timed_out: bool = False
     ) -> None:
         def build(draft: Draft) -> None:
+            draft.is_part = True
             draft.edits.share(self._place, number, steps is None, timed_out)
             for step in steps or ():
                 step(draft)

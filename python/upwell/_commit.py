@@ -60,6 +60,7 @@ class Draft:
     def __init__(self, attempt: int) -> None:
         self.edits = _native.Transaction()
         self.labels = LabelChecks()
+        self.is_part = False  # Whether others are committed with it.
         self._attempt = attempt
         self._infos: dict[int, _native.ArrayInfo] = {}
         self._handles: list[_native.Array] = []
@@ -72,6 +73,7 @@ class Draft:
         for ticket in tickets:
             self.edits.add_ticket(ticket)
         self._grown_by_tickets = self.edits.shapes_in_tickets()
+        self.is_part = True
 
     def info(self, array: _native.Array) -> _native.ArrayInfo:
         """As last seen on the first attempt, and fresh on later ones."""
@@ -102,7 +104,7 @@ class Draft:
     def bind_to_labels(self) -> None:
         """Compares the values' labels, and makes the stored ones a condition, unless this commit
         appends to them."""
-        for info in self.labels.run():
+        for info in self.labels.run(self.edits if self.is_part else None):
             if not (info.id in self._resized and self.labels.writes(info)):
                 self.expect_labels(info)
 
@@ -267,7 +269,12 @@ def after_commit(done: str) -> Iterator[None]:
 
 def prepare(session: Session, build: Callable[[Draft], object]) -> bytes:
     """Stages what `build` puts in a draft, and returns its ticket."""
-    return send(session, build, session.writer().prepare)[1]
+
+    def build_part(draft: Draft) -> None:
+        draft.is_part = True
+        build(draft)
+
+    return send(session, build_part, session.writer().prepare)[1]
 
 
 def send(

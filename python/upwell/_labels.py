@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from upwell import _native
-from upwell._fills import cf_attrs, fill_means_missing, fill_of, markers
+from upwell._fills import cf_attrs, counts_time, fill_means_missing, fill_of, markers
 from upwell._indexing import plan_numpy
 from upwell._keys import Indices
 from upwell._reading import read
@@ -123,6 +123,27 @@ def _compare(name: str, dim: str, cells: NDArray[Any], decoded: Any, theirs: Any
         )
 
 
+def _assume(
+    part: _native.Transaction, coordinate: _native.ArrayInfo, places: Indices, theirs: Any
+) -> None:
+    import xarray as xr
+
+    from upwell._xarray.encoding import encode_like  # It brings in dask.
+
+    spec, attrs = coordinate.spec, cf_attrs(coordinate.spec)
+    is_plain = np.dtype(spec.dtype).kind in "biuf" and not counts_time(attrs)
+    if is_plain and not _are_numbers(theirs):
+        return  # No date can contradict a count of steps.
+    dim = spec.dims[0]
+    units = {k: attrs[k] for k in ("units", "calendar") if k in attrs and _are_numbers(theirs)}
+    try:
+        given = {dim: xr.Variable(dim, np.asarray(theirs), units)}
+        cells = np.asarray(encode_like(given, {dim: coordinate})[dim]).tobytes()
+    except (ValueError, TypeError):
+        cells = b""  # No label that it can hold is theirs.
+    part.assume_labels(coordinate.id, places.tolist(), cells)
+
+
 class LabelChecks:
     """Compares the indexes of one commit's values with the labels as that commit leaves them."""
 
@@ -175,22 +196,29 @@ class LabelChecks:
         if left.any():
             yield np.flatnonzero(left), read(coordinate, places[left], plan_numpy, None), False
 
-    def run(self) -> list[_native.ArrayInfo]:
+    def run(self, part: _native.Transaction | None = None) -> list[_native.ArrayInfo]:
         """Refuses the values so far whose cells would lie under other labels than their own.
-        Returns the coordinates that they rely on, as those were before they were read."""
+        Returns the coordinates that they rely on, as those were before they were read. A `part`
+        is told of the labels that no stored ones vouch for."""
         expected, self._expected, compared = self._expected, [], []
         for session, info, dim, name, places, theirs in expected:
             if (coordinate := _index(session, info, dim, name)) is None:
                 continue
             if (own := coordinate.refresh()).id == info.id or "/" not in own.spec.name:
                 continue
-            written = 0
+            written, unlabelled = 0, np.ones(len(places), bool)
+            told = part if name == dim and not _is_text(own.spec) else None
             for at, cells, is_new in self._cells_at(coordinate, places):
                 written += len(at) * is_new
                 known, ours = _decoded(own.spec, cells, theirs)
                 # An append may count its steps in plain numbers, which no date can contradict.
                 if known.any() and not (is_new and _are_numbers(ours) != _are_numbers(theirs)):
                     _compare(info.spec.name, name, cells[known], ours, theirs[at[known]])
+                unlabelled[at[known]] = False
+                if told is not None and is_new:
+                    told.assume_labels(own.id, places[at[known]].tolist(), cells[known].tobytes())
+            if told is not None and unlabelled.any():
+                _assume(told, own, places[unlabelled], theirs[unlabelled])
             if written < len(places):
                 compared.append(own)
         return compared

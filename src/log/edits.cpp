@@ -398,7 +398,13 @@ class Editor {
   Status SetAttributes(const pb::Edit::SetAttributes& edit) {
     restores_ |= state_.level >= Level::kRelease04 &&
                  std::ranges::count(edit.set(), kKeptKey, &pb::Attribute::key) > 0;
-    const auto update = [&edit](Attributes& attributes) {
+    const auto update = [&](Attributes& attributes) {
+      for (const pb::Attribute& expected : edit.expected()) {
+        const auto found = attributes.find(expected.key());
+        if (state_.level >= Level::kRelease06 &&
+            expected.value() != (found == attributes.end() ? "" : found->second))
+          return Status(Code::kShapeChanged, "an attribute has changed meanwhile");
+      }
       for (const std::string& key : edit.erase()) attributes.erase(key);
       for (const pb::Attribute& set : edit.set()) attributes[set.key()] = set.value();
       return CheckAttributes(attributes);

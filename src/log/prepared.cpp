@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "base/range_set.h"
 #include "base/status.h"
 #include "log/catalog_rules.h"
 #include "log/encoding.h"
@@ -164,6 +165,51 @@ Status CheckLabelsAgree(const std::vector<pb::Change>& parts, const pb::Change& 
   return {};
 }
 
+// One part's values may have labels that only another part of the commit stores.
+Status CheckAssumedLabels(const std::vector<pb::Edit>& edits) {
+  struct Written {
+    std::map<std::int64_t, std::set<std::uint64_t>> listed;
+    RangeSet unlisted;
+  };
+  std::map<std::uint64_t, Written> coordinates;
+  std::vector<const pb::Edit::ExpectShape*> assumptions;
+  for (const pb::Edit& edit : edits) {
+    const pb::Edit::ExpectShape& list = edit.expect_shape();
+    if (list.labels_stop() != 0 || list.label_indices().empty()) continue;
+    assumptions.push_back(&list);
+    coordinates.try_emplace(list.array());
+  }
+  for (const pb::Edit& edit : edits) {
+    const pb::Edit::ExpectShape& tile = edit.expect_shape();
+    if (tile.labels_start() >= tile.labels_stop() || !coordinates.contains(tile.array())) continue;
+    Written& written = coordinates.at(tile.array());
+    if (tile.label_digests().empty()) written.unlisted.Add(tile.labels_start(), tile.labels_stop());
+    for (int i = 0; i < std::min(tile.label_indices_size(), tile.label_digests_size()); ++i)
+      written.listed[tile.label_indices(i)].insert(tile.label_digests(i));
+  }
+  const auto holds = [&](const pb::Edit::ExpectShape* assumed) {
+    const auto& [listed, unlisted] = coordinates.at(assumed->array());
+    const auto [first, last] = std::ranges::minmax(assumed->label_indices());
+    if (last >= kMaxExtent) return false;
+    if (assumed->label_digests_size() != assumed->label_indices_size()) {
+      return listed.lower_bound(first) == listed.upper_bound(last) &&
+             !unlisted.Touches({first, last + 1});
+    }
+    for (int i = 0; const std::int64_t index : assumed->label_indices()) {
+      const std::uint64_t digest = assumed->label_digests(i++);
+      const auto found = listed.find(index);
+      if (found == listed.end() ? unlisted.Touches({index, index + 1})
+                                : found->second.size() > 1 || !found->second.contains(digest))
+        return false;
+    }
+    return true;
+  };
+  if (std::ranges::all_of(assumptions, holds)) return {};
+  return {Code::kInvalidArgument,
+          "one part of this commit writes labels that another's values do not have, or too many "
+          "to compare, so nothing was committed; commit the new labels first"};
+}
+
 // Thousands of tickets need one condition on each array's withdrawals.
 void MergeWithdrawalConditions(std::vector<pb::Edit>& edits) {
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::int64_t> stops;
@@ -176,7 +222,7 @@ void MergeWithdrawalConditions(std::vector<pb::Edit>& edits) {
   // The labels and ends stay, since ranks that one node has combined meet the others later.
   std::erase_if(edits, [](const pb::Edit& edit) {
     return edit.expect_shape().has_last_withdrawal() && edit.expect_shape().labels_stop() == 0 &&
-           edit.expect_shape().ends_size() == 0;
+           edit.expect_shape().ends_size() == 0 && edit.expect_shape().label_indices_size() == 0;
   });
   for (const auto& [key, stop] : stops) {
     pb::Edit::ExpectShape& expected = *edits.emplace_back().mutable_expect_shape();
@@ -194,6 +240,7 @@ Status AddParts(std::vector<pb::Change> parts, pb::Change& change) {
   edits.insert(edits.end(), change.edits().begin(), change.edits().end());
   UPWELL_TRY(CheckAppendsAgree(edits));
   UPWELL_TRY(CheckLabelsAgree(parts, change));
+  UPWELL_TRY(CheckAssumedLabels(edits));
   MergeWithdrawalConditions(edits);
   for (pb::Change& part : parts) {
     part.clear_edits();
@@ -210,6 +257,11 @@ Status AddParts(std::vector<pb::Change> parts, pb::Change& change) {
 }
 
 void ForgetListedLabels(pb::Change& change) {
+  const auto is_assumption = [](const pb::Edit& edit) {
+    return edit.expect_shape().labels_stop() == 0 && edit.expect_shape().label_indices_size() > 0;
+  };
+  auto& edits = *change.mutable_edits();
+  edits.erase(std::remove_if(edits.begin(), edits.end(), is_assumption), edits.end());
   for (pb::Edit& edit : *change.mutable_edits()) {
     if (!edit.has_expect_shape()) continue;
     edit.mutable_expect_shape()->clear_label_indices();

@@ -48,7 +48,6 @@ def test_a_thread_hears_of_its_failure_after_another_has(store, name):
         steps.wait()
 
 
-@pytest.mark.xfail(strict=True, reason="attributes are no condition")
 def test_coordinates_that_are_added_at_once_all_stay_coordinates(store, name, monkeypatch):
     from upwell._xarray import creating
 

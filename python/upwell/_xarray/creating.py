@@ -285,6 +285,11 @@ def add(
                 if path in now:
                     attrs = _merged_attributes(now[path].attributes, schema.groups[path], dataset)
                     attrs |= _gained_declarations(now[path], groups[path])
+                    read = {
+                        k: now[path].attributes.get(k, "")
+                        for k in ("coordinates", _native.ORDER_KEY)
+                    }
+                    draft.edits.expect_attributes(0, now[path].ref, read)
                     draft.edits.set_attributes(0, now[path].ref, attrs, [])
                 else:
                     draft.edits.create_group(join(contents.ref, path), groups[path])

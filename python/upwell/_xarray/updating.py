@@ -15,6 +15,7 @@ from upwell._catalog import Contents
 from upwell._commit import Draft, Promised, check_write_size, commit
 from upwell._growing import Runs, append_to_all, declare_steps, runs_holding
 from upwell._session import Session
+from upwell._xarray.coding import CODING_KEYS
 from upwell._xarray.comparing import Plan, Update
 from upwell._xarray.matching import as_stored
 from upwell._xarray.once import Once
@@ -79,6 +80,10 @@ def append(update: Update, repeat_labels: bool, *, overwrites: bool = False) -> 
         infos = now.by_path()
         if any(info.id != ids.get(path, info.id) for path, info in infos.items()):
             raise NotFound(f"{now.name!r} was replaced meanwhile; nothing was appended")
+        for info in (infos[path] for path in plan.appended.keys() & infos.keys()):
+            if not all(info.spec.shape):  # An empty array has no restarts to tell of a change.
+                coding = {key: info.spec.attributes.get(key, "") for key in CODING_KEYS}
+                draft.edits.expect_attributes(info.id, "", coding)
         for info in (info for info in infos.values() if info.id in calendars):
             if _attributes.note(info.spec.attributes, "any_calendar"):
                 settled = _attributes.encode({}, {"any_calendar": False})

@@ -48,6 +48,7 @@ Status EncodeKind(const edit::Rename& edit, pb::Edit& out) {
 Status EncodeKind(const edit::SetAttributes& edit, pb::Edit& out) {
   if (!edit.group.empty()) UPWELL_TRY(CheckNameOrReference(edit.group));
   UPWELL_TRY(CheckAttributes(edit.set));
+  UPWELL_TRY(CheckAttributes(edit.expected));
   Attributes erased;
   for (const std::string& key : edit.erase) erased[key];
   UPWELL_TRY(CheckAttributes(erased));
@@ -55,6 +56,7 @@ Status EncodeKind(const edit::SetAttributes& edit, pb::Edit& out) {
   message.set_array(edit.array);
   message.set_group(edit.group);
   Encode(edit.set, message.mutable_set());
+  Encode(edit.expected, message.mutable_expected());
   message.mutable_erase()->Add(edit.erase.begin(), edit.erase.end());
   return {};
 }

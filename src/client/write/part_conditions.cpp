@@ -1,6 +1,8 @@
 #include "client/write/part_conditions.h"
 
+#include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/bytes.h"
 #include "base/status.h"
@@ -10,8 +12,16 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kConditionsMadeAtOnce = 32;
-// Thousands of ranks may each send that many to the committer.
-constexpr std::int64_t kMaxListedLabels = 1024;
+// The committer holds the lists of all ranks at once. Each may list at least the first number.
+constexpr std::int64_t kFewLabels = 1 << 10;
+constexpr std::int64_t kMaxLabelsOfPart = 1 << 17;
+constexpr std::int64_t kMaxLabelsOfRanks = 1 << 20;
+
+std::int64_t MaxListedLabels(const Transaction& transaction) {
+  if (!transaction.share || transaction.share->rank == 0) return kMaxLabelsOfPart;
+  return std::clamp(kMaxLabelsOfRanks / std::max(transaction.share->ranks, 1), kFewLabels,
+                    kMaxLabelsOfPart);
+}
 
 bool IsNamedAfterFirstDim(const ArraySpec& spec) {
   return !spec.scalar && spec.name.ends_with("/" + spec.dims[0]);
@@ -28,14 +38,25 @@ void NoteLabels(std::span<const BoxWrite* const> writes, pb::Edit::ExpectShape& 
   }
 }
 
-// Lets tiles that overlap be compared. Parts that write the whole coordinate have equal spans.
-void ListLabels(std::span<const BoxWrite* const> writes, const ArrayInfo& coordinate,
-                pb::Edit::ExpectShape& out) {
+// Every rank may write the whole coordinate again at every step, and those need no lists.
+bool BringsNewLabels(const Transaction& transaction, const ArrayInfo& coordinate) {
+  return !coordinate.unwritten.empty() ||
+         std::ranges::any_of(transaction.edits, [&](const Edit& edit) {
+           const auto* take = std::get_if<edit::Take>(&edit);
+           return take != nullptr && take->array == coordinate.id;
+         });
+}
+
+// Lets them be compared with other parts' tiles and assumptions.
+void ListLabels(const Transaction& transaction, std::span<const BoxWrite* const> writes,
+                const ArrayInfo& coordinate, pb::Edit::ExpectShape& out) {
+  const bool are_new = BringsNewLabels(transaction, coordinate);
   std::int64_t count = 0;
   for (const BoxWrite* write : writes) {
-    if (write->box.rank() != 1 || write->box[0] == Range{0, coordinate.spec.shape[0]}) return;
+    if (write->box.rank() != 1 || (!are_new && write->box[0] == Range{0, coordinate.spec.shape[0]}))
+      return;
     count += write->box[0].count();
-    if (count > kMaxListedLabels) return;
+    if (count > MaxListedLabels(transaction)) return;
     if (std::ssize(write->cells) != write->box[0].count() * coordinate.cell_bytes) return;
   }
   std::map<std::int64_t, std::uint64_t> digests;  // A later write wins.
@@ -49,6 +70,35 @@ void ListLabels(std::span<const BoxWrite* const> writes, const ArrayInfo& coordi
   for (const auto& [index, digest] : digests) {
     out.add_label_indices(index);
     out.add_label_digests(digest);
+  }
+}
+
+// For `AddParts`, as lists without a span. One that cannot be listed gives only its two ends.
+void NoteAssumedLabels(const Transaction& transaction, pb::Change& change) {
+  std::map<std::uint64_t, std::set<std::pair<std::int64_t, std::uint64_t>>> coordinates;
+  for (const AssumedLabels& assumed : transaction.assumed_labels) {
+    for (std::size_t at = 0; const std::int64_t index : assumed.indices) {
+      const std::size_t width = assumed.cells.size() / assumed.indices.size();
+      const std::string_view label = std::string_view(assumed.cells).substr(width * at++, width);
+      coordinates[assumed.coordinate].emplace(index, Checksum(label));
+    }
+  }
+  for (const auto& [coordinate, labels] : coordinates) {
+    const bool are_many = std::ssize(labels) > MaxListedLabels(transaction);
+    if (are_many && std::ranges::count(transaction.writes, coordinate, &BoxWrite::array) > 0)
+      continue;
+    pb::Edit::ExpectShape& out = *change.add_edits()->mutable_expect_shape();
+    out.set_array(coordinate);
+    out.set_last_withdrawal(UINT64_MAX);
+    if (are_many) {
+      out.add_label_indices(labels.begin()->first);
+      out.add_label_indices(labels.rbegin()->first);
+      continue;
+    }
+    for (const auto& [index, digest] : labels) {
+      out.add_label_indices(index);
+      out.add_label_digests(digest);
+    }
   }
 }
 
@@ -86,6 +136,7 @@ Task<Status> AddPartConditions(Client& client, const Transaction& transaction, b
     stop = std::max(stop, publish->step + publish->count);
   }
   NoteEnds(transaction, change);
+  NoteAssumedLabels(transaction, change);
   if (arrays.empty()) co_return Status();
   std::vector<std::pair<ArrayId, pb::Edit::ExpectShape*>> conditions;
   conditions.reserve(arrays.size());
@@ -108,7 +159,7 @@ Task<Status> AddPartConditions(Client& client, const Transaction& transaction, b
         }
         if (IsNamedAfterFirstDim(facts->entry.spec) && !uses.writes.empty()) {
           NoteLabels(uses.writes, out);
-          ListLabels(uses.writes, facts->info, out);
+          ListLabels(transaction, uses.writes, facts->info, out);
         }
         co_return Status();
       });
