@@ -212,6 +212,7 @@ def test_first_labels_are_compared_with_another_parts_values(store, name, how, s
         commit(name, labels[::-1])
     assert not run["sst"][:].any()
     commit(f"{name} again", labels)
+    commit(f"{name} unchanged", labels)
     assert (run["sst"][0] == run["x"][:]).all()
 
 

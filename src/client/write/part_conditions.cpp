@@ -84,13 +84,16 @@ void NoteAssumedLabels(const Transaction& transaction, pb::Change& change) {
     }
   }
   for (const auto& [coordinate, labels] : coordinates) {
-    const bool are_many = std::ssize(labels) > MaxListedLabels(transaction);
-    if (are_many && std::ranges::count(transaction.writes, coordinate, &BoxWrite::array) > 0)
-      continue;
+    // A write of its own that is not listed would seem to contradict it.
+    const auto is_unlisted = [&](const pb::Edit& edit) {
+      const pb::Edit::ExpectShape& tile = edit.expect_shape();
+      return tile.array() == coordinate && tile.labels_stop() > 0 && tile.label_digests().empty();
+    };
+    if (std::ranges::any_of(change.edits(), is_unlisted)) continue;
     pb::Edit::ExpectShape& out = *change.add_edits()->mutable_expect_shape();
     out.set_array(coordinate);
     out.set_last_withdrawal(UINT64_MAX);
-    if (are_many) {
+    if (std::ssize(labels) > MaxListedLabels(transaction)) {
       out.add_label_indices(labels.begin()->first);
       out.add_label_indices(labels.rbegin()->first);
       continue;
@@ -136,13 +139,11 @@ Task<Status> AddPartConditions(Client& client, const Transaction& transaction, b
     stop = std::max(stop, publish->step + publish->count);
   }
   NoteEnds(transaction, change);
-  NoteAssumedLabels(transaction, change);
-  if (arrays.empty()) co_return Status();
   std::vector<std::pair<ArrayId, pb::Edit::ExpectShape*>> conditions;
   conditions.reserve(arrays.size());
   for (const auto& [id, uses] : arrays)
     conditions.emplace_back(id, change.add_edits()->mutable_expect_shape());
-  co_return co_await ForEach(
+  const Status made = co_await ForEach(
       conditions.size(), kConditionsMadeAtOnce, [&](std::size_t i) -> Task<Status> {
         const ArrayId id = conditions[i].first;
         pb::Edit::ExpectShape& out = *conditions[i].second;
@@ -163,6 +164,8 @@ Task<Status> AddPartConditions(Client& client, const Transaction& transaction, b
         }
         co_return Status();
       });
+  NoteAssumedLabels(transaction, change);
+  co_return made;
 }
 
 }  // namespace upwell
