@@ -12,4 +12,13 @@
 
 **Cost.** One more condition for each array of such a commit. An overtaken append of C or Fortran fails, and the program must make it again. Until an upgrade is finished, the log ignores the conditions on attributes.
 
+These are the medians of `to_upwell` for one step, in ms, over three runs in turn with 0.5.0. The machine was very busy, so they show only that there is no large cost.
+
+| Step | Append | Upsert | Region |
+| --- | --- | --- | --- |
+| 16 bytes, 0.5.0 | 52 to 67 | 54 to 83 | 40 to 49 |
+| 16 bytes, fixed | 51 to 54 | 54 to 62 | 41 to 55 |
+| 4 MiB, 0.5.0 | 56 to 66 | 59 to 74 | 57 to 60 |
+| 4 MiB, fixed | 42 to 51 | 50 to 66 | 40 to 53 |
+
 **Tests.** `tests/python/test_overtaken_writes.py`.
