@@ -128,17 +128,16 @@ def _assume(
 ) -> None:
     import xarray as xr
 
-    from upwell._xarray.encoding import encode_like  # It brings in dask.
+    from upwell._xarray.coding import encode  # It brings in dask.
+    from upwell._xarray.values import prepared
 
     spec, attrs = coordinate.spec, cf_attrs(coordinate.spec)
     is_plain = np.dtype(spec.dtype).kind in "biuf" and not counts_time(attrs)
     if is_plain and not _are_numbers(theirs):
         return  # No date can contradict a count of steps.
-    dim = spec.dims[0]
-    units = {k: attrs[k] for k in ("units", "calendar") if k in attrs and _are_numbers(theirs)}
     try:
-        given = {dim: xr.Variable(dim, np.asarray(theirs), units)}
-        cells = np.asarray(encode_like(given, {dim: coordinate})[dim]).tobytes()
+        given = prepared(spec.name, xr.Variable(spec.dims, np.asarray(theirs)), attrs)
+        cells = encode(spec.name, given, np.dtype(spec.dtype), attrs).tobytes()
     except (ValueError, TypeError):
         cells = b""  # No label that it can hold is theirs.
     part.assume_labels(coordinate.id, places.tolist(), cells)
