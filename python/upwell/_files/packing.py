@@ -4,19 +4,25 @@ nodes."""
 import warnings
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from upwell._files.stored import Stored, Unpacking, cell_bytes, in_byte_order
 from upwell._fills import markers
-from upwell._schema import Variable
 
 FACTORS = ("scale_factor", "add_offset")
 SCALING = (*FACTORS, "_Unsigned")
 PACKING = ("_FillValue", "missing_value", *SCALING)
 LIMITS = ("valid_min", "valid_max", "valid_range")
+
+
+class Variable(Protocol):
+    """What is needed here of a schema's variable."""
+
+    attrs: dict[str, Any]
+    dtype: np.dtype[Any]
 
 
 def in_counts(attrs: Mapping[str, Any], key: str, dtype: np.dtype[Any]) -> bool:
