@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include "api/socket_budget.h"
 #include "base/check.h"
 #include "client/cluster/guarded.h"
 #include "host/poll_gauge.h"
@@ -44,13 +45,30 @@ struct Asker {
   PollGauge gauge;
 };
 
-using IdleAskers = Guarded<std::vector<std::unique_ptr<Asker>>>;
+struct Askers {
+  // Null if the process has all that it may, and they are busy.
+  std::unique_ptr<Asker> Take() {
+    if (idle.empty()) {
+      if (made >= MostAskers(sysconf(_SC_OPEN_MAX))) return nullptr;
+      auto fresh = std::make_unique<Asker>();
+      if (!fresh->socket.fd().valid()) return nullptr;
+      ++made;
+      return fresh;
+    }
+    std::unique_ptr<Asker> last = std::move(idle.back());
+    idle.pop_back();
+    return last;
+  }
+
+  std::vector<std::unique_ptr<Asker>> idle;
+  std::size_t made = 0;
+};
 
 // Never destroyed, since readers run on while the process exits. A forked child must share neither
 // sockets nor nonces with its parent.
-IdleAskers* idle_askers = new IdleAskers();
+Guarded<Askers>* askers = new Guarded<Askers>();
 [[maybe_unused]] const int kForkHandler =
-    pthread_atfork(nullptr, nullptr, [] { idle_askers = new IdleAskers(); });
+    pthread_atfork(nullptr, nullptr, [] { askers = new Guarded<Askers>(); });
 
 }  // namespace
 
@@ -59,16 +77,10 @@ Testimony AskNow(const std::optional<Question>& question) {
       question->panel->round_trip.load() > kLongestWait * 3 / 4) {
     return {};
   }
-  std::unique_ptr<Asker> asker;
-  idle_askers->With([&](auto& idle) {
-    if (idle.empty()) return;
-    asker = std::move(idle.back());
-    idle.pop_back();
-  });
-  if (!asker) asker = std::make_unique<Asker>();
-  if (!asker->socket.fd().valid()) return {};
+  std::unique_ptr<Asker> asker = askers->With([](Askers& all) { return all.Take(); });
+  if (!asker) return {};
   const Testimony testimony = asker->Ask(*question);
-  idle_askers->With([&](auto& idle) { idle.push_back(std::move(asker)); });
+  askers->With([&](Askers& all) { all.idle.push_back(std::move(asker)); });
   return testimony;
 }
 

@@ -7,7 +7,8 @@ namespace upwell {
 SocketBudget DivideFiles(std::size_t file_limit, std::size_t pools, std::size_t nodes,
                          std::size_t io_threads) {
   // The last third is the program's own.
-  const std::size_t sockets = file_limit / 3 * 2 / std::max<std::size_t>(pools, 1);
+  const std::size_t sockets =
+      (file_limit / 3 * 2 - MostAskers(file_limit)) / std::max<std::size_t>(pools, 1);
   // Some nodes have calls on two channels at once.
   const std::size_t loops = std::max<std::size_t>(sockets / (nodes + nodes / 4 + 1), 2);
   SocketBudget budget;

@@ -8,6 +8,9 @@ namespace upwell {
 // Calls beyond these run on the I/O threads.
 inline constexpr std::size_t kMaxClientLanes = 8;
 
+// Of the sockets on which readers' own threads ask the notaries.
+constexpr std::size_t MostAskers(std::size_t file_limit) { return file_limit / 24; }
+
 // What one pool may use.
 struct SocketBudget {
   std::size_t lanes = 1;

@@ -23,6 +23,16 @@ std::string_view TlsRequired() {
   return frame;
 }
 
+// A node needs files for its journal, its cache and the archive, and to call its peers.
+FilesLeft FilesLeftAfter(std::int64_t used) {
+  constexpr std::int64_t kMostOwnFiles = 2048;
+  const std::int64_t limit = sysconf(_SC_OPEN_MAX);
+  const std::int64_t own = std::min(limit / 4, kMostOwnFiles);
+  if (used >= limit - own) return FilesLeft::kOnlyItsOwn;
+  if (used >= limit - own - own / 2) return FilesLeft::kOnlyForPeers;
+  return used >= limit / 2 ? FilesLeft::kUnderHalf : FilesLeft::kMost;
+}
+
 class TcpListener final : public Listener {
  public:
   TcpListener(std::unique_ptr<StreamListener> streams, FramingOptions framing)
@@ -31,15 +41,15 @@ class TcpListener final : public Listener {
   Task<Result<std::unique_ptr<Connection>>> Accept() override {
     UPWELL_CO_LET(stream, co_await streams_->Accept());
     // The kernel gives out the lowest number that is free.
-    short_of_files_ = stream->socket()->fd() >= sysconf(_SC_OPEN_MAX) / 2;
+    files_left_ = FilesLeftAfter(stream->socket()->fd());
     co_return MakeFramedConnection(std::move(stream), framing_);
   }
-  bool IsShortOfFiles() const override { return short_of_files_; }
+  FilesLeft files_left() const override { return files_left_; }
 
  private:
   std::unique_ptr<StreamListener> streams_;
   FramingOptions framing_;
-  bool short_of_files_ = false;
+  FilesLeft files_left_ = FilesLeft::kMost;
 };
 
 class TcpNetwork final : public Network {

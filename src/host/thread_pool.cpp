@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <ctime>
+#include <system_error>
 
 namespace upwell {
 namespace {
@@ -29,15 +30,25 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::Submit(std::function<void()> work) {
-  {
-    const std::lock_guard lock(mutex_);
-    queue_.push_back(std::move(work));
-    if (queue_.size() > idle_ && threads_.size() < max_threads_) {
-      const auto self = threads_.emplace(threads_.end());
-      *self = std::thread([this, self] { Work(self); });
-    }
+  std::unique_lock lock(mutex_);
+  if (queue_.size() >= idle_ && threads_.size() < max_threads_) TryToStartThread();
+  if (threads_.empty()) {
+    lock.unlock();
+    work();
+    return;
   }
+  queue_.push_back(std::move(work));
+  lock.unlock();
   sem_post(&waiting_work_);
+}
+
+void ThreadPool::TryToStartThread() {
+  const auto self = threads_.emplace(threads_.end());
+  try {
+    *self = std::thread([this, self] { Work(self); });
+  } catch (const std::system_error&) {
+    threads_.erase(self);
+  }
 }
 
 void ThreadPool::Work(std::list<std::thread>::iterator self) {

@@ -22,9 +22,11 @@ class ThreadPool {
   // Waits for the work that is running, and drops the rest.
   ~ThreadPool();
 
+  // If the process may have no more threads, those that exist do the work, or else the caller.
   void Submit(std::function<void()> work);
 
  private:
+  void TryToStartThread();
   void Work(std::list<std::thread>::iterator self);
 
   const char* name_;

@@ -168,9 +168,9 @@ struct Server::State {
   Task<> Accept(std::unique_ptr<Listener> listener);
   void NoteUse(Session& session);
   void CloseIdlest();
-  Task<> Serve(std::unique_ptr<Connection> connection);
+  Task<> Serve(std::unique_ptr<Connection> connection, FilesLeft files);
   Task<> TakeRequests(std::shared_ptr<Session> session);
-  Task<bool> Greet(Session& session);
+  Task<bool> Greet(Session& session, FilesLeft files);
   Task<Result<Origin>> Authenticate(Session& session, MessageHead head) const;
   Task<Result<Account>> AccountOf(std::string token) const;
   Task<std::optional<Request>> Receive(Session& session);
@@ -207,8 +207,13 @@ Task<> Server::State::Accept(std::unique_ptr<Listener> listener) {
     } else if (connections >= options.max_connections + kMaxRefusalsUnderWay) {
       ++refused_connections;
     } else {
-      if (listener->IsShortOfFiles() || connections >= options.max_connections / 2) CloseIdlest();
-      scope.Spawn(Serve(std::move(*connection)));
+      const FilesLeft files = listener->files_left();
+      if (files != FilesLeft::kMost || connections >= options.max_connections / 2) CloseIdlest();
+      if (files == FilesLeft::kOnlyItsOwn) {
+        ++refused_connections;
+      } else {
+        scope.Spawn(Serve(std::move(*connection), files));
+      }
     }
     if (count % kConnectionsPerTurn == 0) co_await Yield();
   }
@@ -235,7 +240,7 @@ void Server::State::CloseIdlest() {
   }
 }
 
-Task<> Server::State::Serve(std::unique_ptr<Connection> connection) {
+Task<> Server::State::Serve(std::unique_ptr<Connection> connection, FilesLeft files) {
   const auto session = std::make_shared<Session>();
   session->connection = std::move(connection);
   session->connection->HurryWhile(options.others_wait);
@@ -246,7 +251,8 @@ Task<> Server::State::Serve(std::unique_ptr<Connection> connection) {
     session->connection.reset();
     session->unlink();
   };
-  if (!(co_await Within(runtime.Now() + kHelloTimeout, Greet(*session))).value_or(false)) co_return;
+  if (!(co_await Within(runtime.Now() + kHelloTimeout, Greet(*session, files))).value_or(false))
+    co_return;
   NoteUse(*session);
   Scope taking;
   taking.Spawn(OnBehalfOf(session->origin->requester, TakeRequests(session)));
@@ -266,7 +272,7 @@ Task<> Server::State::TakeRequests(std::shared_ptr<Session> session) {
   }
 }
 
-Task<bool> Server::State::Greet(Session& session) {
+Task<bool> Server::State::Greet(Session& session, FilesLeft files) {
   const bool over_limit = connections > options.max_connections;
   auto hello = co_await session.connection->ReceiveHead();
   if (!hello.ok()) co_return false;
@@ -275,6 +281,8 @@ Task<bool> Server::State::Greet(Session& session) {
     origin = Error(Code::kUnavailable, "it has its limit of {} connections; use fewer clients",
                    options.max_connections);
   }
+  if (origin.ok() && files == FilesLeft::kOnlyForPeers && origin->account.access != Access::kNode)
+    origin = Status(Code::kUnavailable, "it is near its limit on open files; raise that limit");
   if (origin.ok()) {
     origin->requester = RequesterOf(*origin);
     session.meter = options.usage->MeterOf(*origin);

@@ -76,12 +76,15 @@ class Connection {
   virtual std::string PeerAddress() const = 0;
 };
 
+// Of those that the process may open.
+enum class FilesLeft : std::uint8_t { kOnlyItsOwn, kOnlyForPeers, kUnderHalf, kMost };
+
 class Listener {
  public:
   virtual ~Listener() = default;
   virtual Task<Result<std::unique_ptr<Connection>>> Accept() = 0;
-  // Whether the process had used half of the files that it may open, at the last `Accept`.
-  virtual bool IsShortOfFiles() const { return false; }
+  // At the last `Accept`.
+  virtual FilesLeft files_left() const { return FilesLeft::kMost; }
 };
 
 // Addresses are "host:port".
