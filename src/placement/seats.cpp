@@ -33,10 +33,7 @@ std::vector<pb::Notary> ChooseNotaries(const LogState& state, const std::set<std
     return std::tuple(sharing(node, &pb::Register::rack), sharing(node, &pb::Register::boot_id),
                       !node->notary().beside_etcd(), !sits);
   };
-  // From level 6 on, one seat that is left is enough.
-  const std::size_t wanted = state.level < Level::kRelease06 ? VotersFor(state.copies())
-                             : Sabotaged("two-notaries")     ? 2
-                                                             : kMostCopies;
+  const std::size_t wanted = Sabotaged("two-notaries") ? 2 : VotersFor(state.copies());
   while (chosen.size() < wanted && !willing.empty()) {
     const NodeId best{chosen.emplace_back(std::ranges::min(willing, {}, drawbacks))->node()};
     const bool may_share = HasOneMachine(state, best);

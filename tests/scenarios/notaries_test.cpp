@@ -124,6 +124,15 @@ TEST_F(Notaries, ARebootOfAllNeedsNoOperator) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
+TEST_F(Notaries, NorDoesOneFromWhichOneOfThemDoesNotReturn) {
+  const Box box = ChunkAwayFrom(others);
+  world.Run(scenario.testbed.Flush());
+  for (Machine& machine : scenario.cluster.machines)
+    scenario.cluster.Reboot(machine, &machine == others[0] ? Duration(1h) : 10ms);
+  EXPECT_LT(Write(box), 15s);
+  EXPECT_EQ(Finish(), "");
+}
+
 TEST_F(Notaries, NorDoesOneAfterWhichTwoOfThemSoonDie) {
   const Box box = ChunkAwayFrom(others);
   world.Run(scenario.testbed.Flush());

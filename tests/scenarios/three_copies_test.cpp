@@ -128,7 +128,7 @@ TEST(ThreeCopies, CountOnlyOnceEarlierWritesHaveThemToo) {
   pb::AdminRequest request;
   request.set_copies(3);
   EXPECT_FALSE(story.world.Run(Administer(story.testbed.client, request))->done);
-  EXPECT_EQ(story.Notaries().size(), 3);
+  EXPECT_EQ(story.Notaries().size(), 5);
   EXPECT_EQ(story.Look().copies, 3);
   EXPECT_EQ(story.Look().spare_failures, 1);
   story.Release();

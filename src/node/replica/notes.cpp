@@ -60,8 +60,10 @@ bool Notes::Tally::Suffices(const pb::Panel& panel, bool has_faded) const {
   const int quorum = awaited > 0 ? (panel.seats_size() + 1) / 2 : NoteQuorum(panel);
   const int proofs = sure + successors;
   if ((sure > 0 && proofs >= quorum) || proofs == panel.seats_size()) return true;
+  // A machine often stays down after a power cut, so the heirs of most seats do too.
   return has_faded && proofs + words >= quorum &&
-         (proofs > 0 || words == panel.seats_size() || Sabotaged("take-one-word"));
+         (proofs > 0 || words == panel.seats_size() || 2 * heirs > panel.seats_size() ||
+          Sabotaged("take-one-word"));
 }
 
 Task<Status> Notes::Deliver(pb::NoteRequest note) {
@@ -73,14 +75,18 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
   Signal answered;
   const auto tell = [&](const pb::Notary& seat, int runs) -> Task<> {
     const auto answer = co_await Tell(seat, note);
+    if (answer.ok() && answer->from() != pb::NoteResponse::HEIR && seat.has_heir()) --tally.words;
     if (answer.ok() && answer->from() == pb::NoteResponse::NOTARY) {
       ++tally.sure;
     } else if (answer.ok() && answer->from() == pb::NoteResponse::SUCCESSOR) {
       ++tally.successors;
-    } else if (answer.ok() || seat.has_heir()) {
-      ++tally.words;
-      if (!seat.has_heir()) with_new_heirs.push_back(seat.token());
-    } else {
+    } else if (answer.ok()) {
+      ++tally.heirs;
+      if (!seat.has_heir()) {
+        ++tally.words;
+        with_new_heirs.push_back(seat.token());
+      }
+    } else if (!seat.has_heir()) {
       tally.unheard.push_back(seat);
     }
     --under_way;
@@ -91,9 +97,8 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
   for (const pb::Notary& seat : panel.seats()) {
     if (seat.ended()) {
       ++tally.sure;
-    } else if (seat.has_heir() && has_faded) {
-      ++tally.words;
     } else {
+      if (seat.has_heir()) ++tally.words;
       const int runs = SeatRuns(log_.state(), seat) ? 1 : 0;
       ++under_way;
       tally.awaited += runs;

@@ -47,6 +47,7 @@ class Notes {
     int sure = 0;  // It has the note, or has logged its own end.
     int successors = 0;
     int words = 0;    // An heir or an operator says that it has ended.
+    int heirs = 0;    // Of those, the heirs that have just answered.
     int awaited = 0;  // It runs, for all that the log knows, and has not answered.
     std::vector<pb::Notary> unheard;
   };
