@@ -41,14 +41,6 @@ bool FitCatalogLimits(const MomentBook& book) {
   return catalog.moments().size() < count;
 }
 
-std::int64_t CountFormersOf(const Catalog& catalog, const std::string& subject) {
-  const auto before = [&](const std::string& name) {
-    return catalog.history().by_name().CountBefore({name, Version{}});
-  };
-  return before(subject + '\0') - before(subject) + before(subject + char{'/' + 1}) -
-         before(subject + '/');
-}
-
 struct HistoryWeight {
   std::int64_t resident_bytes = 0;  // Of all subjects that have moments.
   MomentPtr oldest_of_heaviest;
@@ -61,11 +53,21 @@ HistoryWeight WeighHistory(const Catalog& catalog) {
       std::max<std::int64_t>(std::ssize(catalog.history().by_name()), 1);
   std::int64_t most = 0;
   for (const MomentPtr& oldest : OldestMoments(catalog)) {
-    const std::int64_t count = CountFormersOf(catalog, oldest->subject);
+    const std::int64_t count = catalog.history().CountWithin(oldest->subject);
     weight.resident_bytes += count * bytes_each;
     if (count > most) std::tie(most, weight.oldest_of_heaviest) = std::pair(count, oldest);
   }
   return weight;
+}
+
+// That of the one change which left the most. A large delete or rename takes hardly more memory
+// than its arrays did before, and is just what must be undone.
+std::int64_t BytesOfLargestChange(const Catalog& catalog) {
+  const CatalogHistory& history = catalog.history();
+  std::int64_t most = 0;
+  for (const auto& [key, moment] : catalog.moments())
+    most = std::max(most, history.CountEndedAt(Version{Raw(moment->version) + 1}));
+  return most * (ResidentBytesOfHistory(catalog) / history.CountWithin(""));
 }
 
 // The moment before each has the cells that it met, if that has their steps at all.
@@ -95,7 +97,7 @@ bool FitMemory(const MomentBook& book, std::int64_t share_bytes) {
     const std::vector<MomentPtr> moments = MomentsOfSubject(catalog, oldest->subject);
     if (const std::vector<std::size_t> places = PlacesOfJoinableDrops(moments); !places.empty()) {
       book.JoinOne(catalog, moments, places);
-    } else if (bytes > 2 * share_bytes) {
+    } else if (bytes - BytesOfLargestChange(catalog) > 2 * share_bytes) {
       book.GiveWay(oldest, oldest->subject, pb::HistorySetting::MEMORY);
     } else {
       break;
