@@ -10,7 +10,7 @@ acknowledged. When they woke, they confirmed the cells from before it: 8 of 8 re
 
 ## The fix
 
-A read needs every seat, so a note needs only one. Words count only if every seat has one and the panel has faded, and `--dead` is logged as a word.
+A read needs every seat, so a note needs only one. Words count only once the panel has faded, and `--dead` is logged as a word.
 [The protocol](../docs/protocol.md#notaries) has the rules, and `Notes::Tally::Suffices` is their one copy. The design came from a model's review. We added these:
 
 - **Old readers.** A client of 0.5.0 takes two of three, which is unsafe once a note may reach only one. The card's fields have new numbers, so it sees no panel, and asks the nodes.
@@ -18,7 +18,7 @@ A read needs every seat, so a note needs only one. Words count only if every sea
 - **Old nodes** read the panel from the log. So a note needs half of a panel that was seated below level 6, and the committer seats a new one when the level rises.
 - **A successor** has the notary's port on the same kernel, but a clone with memory has that too. One successor counts once the panel has faded. If every seat has one they count at
   once, as after a kill of all nodes.
-- **A notary that is deaf or slow** would now send all reads through barriers for good. The committer asks each seat once a second, and unseats one that alone fails three times.
+- **A notary that is deaf or slow** would now send all reads through barriers for good. The committer then asks each seat once a second, and unseats one that alone fails three times.
   It cannot see a notary that only clients fail to reach.
 
 ## What we did not build
@@ -26,12 +26,19 @@ A read needs every seat, so a note needs only one. Words count only if every sea
 The design also had a reader distrust a panel after some seconds of silence by its own clock. That gains nothing: the reader then asks a node, which may be one of the woken ones,
 and that node asks the same panel.
 
-Words about only two seats, with the third merely silent, would have let a cluster go on by itself after a power cut from which one notary's machine does not return. But three paused machines
-and two clones would then give a stale read. We chose the wait.
+## What went wrong
+
+We first asked for a word about every seat, as the design does, and gave three copies three seats. An older checker of etcd's succession then stuck twice: after a power cut from which one seat's machine
+did not return, overwrites and windows waited for an operator. That is an ordinary fault, and 0.5.0 got over it. So the heirs of most seats also do, while they answer, and three copies keep five seats.
+An operator's word must still cover every seat. The price is that two clones of three paused machines are as bad as three.
+
+The design did not foresee that the scenarios bound a read at 10 ms while a notary fails. They gave 100 ms beside a slow notary, and 343 ms when the committer lost power, since the barrier went to that same machine.
+We kept the bounds. A reader waits only briefly for a last seat, and a node whose missing seat is the committer's takes its barriers straight to etcd. A fixed wait then failed `BusyOwner`, where
+a barrier is slower than any notary, so the wait grows with the last barrier's time. Asking the seats every second broke the count of a read's messages, so the committer asks only while its own reads go unanswered.
 
 ## What is left
 
-All seats are paused with stopped clocks, or cloned with their memory, and all are declared dead, replaced by clones or outlived by `recover`. The reader and all whom it asks have then seen nothing happen.
+All seats are paused with stopped clocks, or cloned with their memory, and all are declared dead or outlived by `recover`, or most are replaced by clones. The reader and all whom it asks have then seen nothing happen.
 Only a barrier for each read excludes that, and it makes the main job wait 30 times as long.
 
 ## What it cost
