@@ -1,6 +1,7 @@
 #include "host/thread_pool.h"
 
 #include <pthread.h>
+#include <sys/mman.h>
 
 #include <csignal>
 #include <ctime>
@@ -11,6 +12,13 @@ namespace {
 
 constexpr std::size_t kLastingIdleThreads = 4;
 constexpr std::time_t kLongestIdleS = 2;
+
+// A thread takes a stack and an arena. Under `ulimit -v` they must leave room for the cells.
+bool HasSpareAddresses() {
+  constexpr std::size_t kSpareBytes = std::size_t{512} << 20U;
+  void* const room = mmap(nullptr, kSpareBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return room != MAP_FAILED && munmap(room, kSpareBytes) == 0;
+}
 
 }  // namespace
 
@@ -43,6 +51,7 @@ void ThreadPool::Submit(std::function<void()> work) {
 }
 
 void ThreadPool::TryToStartThread() {
+  if (!threads_.empty() && !HasSpareAddresses()) return;
   const auto self = threads_.emplace(threads_.end());
   try {
     *self = std::thread([this, self] { Work(self); });
