@@ -16,5 +16,5 @@ The tester suggested bounding each cell by its nearer neighbour. That would leav
 The testers' leads of this kind held too, and are fixed. `datetime=` meant a cube's `init`, the later of `datetime=` and `time=` won, an integer label over 2^53 also
 named its neighbour, and bounds were default variables. A dimension without labels was numbered anew once steps had been dropped. `maps/fields.py` therefore never cuts a dataset, and reads by stored indices.
 
-Still open: a view whose cycles are packed differently unpacks them without their valid ranges, and no view knows netCDF's default fill. Every protocol then agrees with xarray,
-and differs from the served cycle. `test_a_view_has_the_cells_missing_that_its_cycles_have` is expected to fail.
+Views had the last mistake in every protocol, since they know nothing of netCDF's default fill. `joining.py` unpacks such parts as they would be served alone. The test is
+`test_a_view_has_the_cells_missing_that_its_cycles_have`.

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "base/limits.h"
+#include "grid/meaning.h"
 #include "log/catalog_rules.h"
-#include "log/reused_names.h"
 #include "log/step_rules.h"
 
 namespace upwell {
@@ -228,6 +228,12 @@ bool UnpacksOtherwise(const ArrayEntry& before, const ArrayEntry& after) {
          std::ranges::any_of(kUnpackingKeys, [&](const char* key) { return old[key] != now[key]; });
 }
 
+// No client knows a cell of an array that has none.
+bool MeansOtherwise(const ArrayEntry& before, const ArrayEntry& after) {
+  return std::ranges::count(before.spec.shape, 0) == 0 &&
+         MeaningOf(before.attributes.Unpack()) != MeaningOf(after.attributes.Unpack());
+}
+
 void NoteEdit(Marker& marker, const pb::Edit& edit, const ArrayEntry& before,
               const ArrayEntry& after) {
   const ArrayId id = before.id();
@@ -280,9 +286,8 @@ void NoteChangedCells(LogState& state, const Catalog& before, const pb::Change& 
     const auto now = state.catalog->Find(id);
     if (!old || !now) continue;
     NoteEdit(marker, edit, *old, *now);
-    // Seen backwards, an attribute that was added is one that was lost.
     if (state.level >= Level::kRelease06 && edit.has_set_attributes() &&
-        ChangesMeaning(*now, *old)) {
+        MeansOtherwise(*old, *now)) {
       marker.ChangeMeaning(id);
     }
   }

@@ -180,7 +180,8 @@ def import_packed(store, name, path, day="2027-01-05", scale=0.5):
     level([0, 0], pd.date_range(day, periods=2)).drop_vars("sst").to_netcdf(path)
     with netCDF4.Dataset(path, "a") as file:
         for own, more in (("sst", {"valid_range": np.int16([0, 50])}), ("ice", {})):
-            variable = file.createVariable(own, "i2", ("time", "lat", "lon"))
+            dims, fill = ("time", "lat", "lon"), -999 if more else None
+            variable = file.createVariable(own, "i2", dims, fill_value=fill)
             variable.setncatts({"scale_factor": scale} | more)
             variable[0] = 3
         file["sst"][1] = 900
@@ -320,7 +321,6 @@ def test_the_first_tiles_share_one_search_tree(store, name, monkeypatch):
     assert len(built) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a view unpacks as xarray does")
 @pytest.mark.parametrize("second_scale", [0.5, 0.25])
 def test_a_view_has_the_cells_missing_that_its_cycles_have(
     store, server, shown, series, tmp_path, second_scale

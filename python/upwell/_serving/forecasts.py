@@ -10,14 +10,14 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator
 from dataclasses import replace
 
 from upwell._catalog import join
 from upwell._serving.addresses import MAP_PROTOCOLS, Address
+from upwell._serving.joining import served_view
 from upwell._serving.public import SERVED_PREFIX, PublicSession
 from upwell._session import Session
-from upwell._views.posing import posing
+from upwell._views.posing import posed
 from upwell.errors import Dropped, Error, InvalidArgument, NotFound, PermissionDenied
 
 KEPT_S = 3600
@@ -113,22 +113,6 @@ def _opener(frozen: Session, group: str, kind: str) -> tuple[threading.Lock, lis
     return threading.Lock(), []
 
 
-@contextlib.contextmanager
-def whole(session: Session, group: str) -> Iterator[None]:
-    """Guards the opening of a snapshot's view, all of whose indices would shift without a part."""
-
-    def check() -> None:
-        if session.snapshot and session.list(group).lacks_moved:
-            raise PermissionDenied(
-                f"part of {group!r} has been moved out of your reach since this snapshot, "
-                "so its view cannot be shown; ask /current for that of the present"
-            )
-
-    check()
-    yield
-    check()
-
-
 def _posed(live: Session, address: Address) -> Session:
     frozen = _snapshot(live, str(address.snapshot))
     group, kind = _group_in(frozen, address), str(address.view)
@@ -136,10 +120,7 @@ def _posed(live: Session, address: Address) -> Session:
         return frozen  # They open the view themselves.
     lock, known = _opener(frozen, group, kind)
     with lock:
-        if not known:
-            with whole(frozen, group):
-                posed = posing(frozen, group, kind)
-            known.append(posed)
+        known[:] = known or [posed(served_view(frozen, group, kind, is_addressed=True))]
     return known[0]
 
 

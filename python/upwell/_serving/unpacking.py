@@ -4,7 +4,6 @@ Every client then gets the values that xarray would, whatever it makes of packin
 """
 
 import functools
-from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -14,20 +13,6 @@ from numpy.typing import NDArray
 from upwell._files import netcdf_source, packing
 from upwell._files.outgoing import Described
 from upwell._fills import fill_of
-
-
-def is_packed(attrs: Mapping[str, Any], stored: np.dtype[Any]) -> bool:
-    is_scaled = stored.kind in "iuf" and bool(attrs.keys() & packing.FACTORS)
-    return is_scaled and packing.unpacked(attrs, np.empty(0, stored)).dtype.kind == "f"
-
-
-def unpacked(
-    attrs: Mapping[str, Any], default_fill: Any, cells: NDArray[Any], marker: float = np.nan
-) -> NDArray[Any]:
-    with np.errstate(all="ignore"):
-        missing = packing.Mask.of(attrs, default_fill, cells.dtype).apply(cells)
-    values = packing.unpacked(attrs, cells)
-    return np.where(missing | np.isnan(values), values.dtype.type(marker), values)
 
 
 @dataclass(frozen=True)
@@ -40,15 +25,20 @@ class Unpacked(Described):
     def _packed(self) -> dict[str, Any]:
         return Described(self.spec).attrs
 
+    @property
+    def was_netcdf(self) -> bool:
+        return self.note("deflate") is not None
+
     @functools.cached_property
     def default_fill(self) -> Any:
         """What netCDF masked in the file that it came from, though no attribute says so."""
-        was_netcdf = self.note("deflate") is not None
-        return netcdf_source.default_fill(super().dtype, self._packed) if was_netcdf else None
+        return netcdf_source.default_fill(super().dtype, self._packed) if self.was_netcdf else None
 
     @functools.cached_property
     def is_packed(self) -> bool:
-        return is_packed(self._packed, super().dtype)
+        stored = super().dtype
+        is_scaled = stored.kind in "iuf" and bool(self._packed.keys() & packing.FACTORS)
+        return is_scaled and packing.unpacked(self._packed, np.empty(0, stored)).dtype.kind == "f"
 
     @property
     def _gains_marker(self) -> bool:
@@ -76,4 +66,7 @@ class Unpacked(Described):
             return np.where(np.isnan(cells), cells.dtype.type(self.marker), cells)
         if not self.is_packed:
             return cells
-        return unpacked(self._packed, self.default_fill, cells, self.marker)
+        with np.errstate(all="ignore"):
+            missing = packing.Mask.of(self._packed, self.default_fill, cells.dtype).apply(cells)
+        values = packing.unpacked(self._packed, cells)
+        return np.where(missing | np.isnan(values), values.dtype.type(self.marker), values)

@@ -96,7 +96,11 @@ class _Cluster:
         return cast(range, range(len(dates))[dates.slice_indexer(first or None, last or None)])
 
 
+def posed(view: View) -> Session:
+    """Takes a snapshot's view, and gives a session in which the group has its variables."""
+    client: Any = _Cluster(view)
+    return replace(view.source.session, client=client, temporary=False)
+
+
 def posing(frozen: Session, name: str, kind: str) -> Session:
-    """Takes a snapshot's session, and gives one in which the group has its view's variables."""
-    client: Any = _Cluster(open_view(frozen, name, kind))
-    return replace(frozen, client=client, temporary=False)
+    return posed(open_view(frozen, name, kind))

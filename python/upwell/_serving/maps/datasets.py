@@ -15,7 +15,7 @@ from upwell import _native
 from upwell._catalog import Contents
 from upwell._files.gathering import gather
 from upwell._serving.addresses import Address
-from upwell._serving.forecasts import whole
+from upwell._serving.joining import served_view
 from upwell._serving.maps.fields import Fields
 from upwell._serving.maps.grids import Grids
 from upwell._serving.versions import check_meaning
@@ -75,12 +75,11 @@ def _usual_view(session: Session, group: Contents, names: Collection[str]) -> st
 
 
 def _open(session: Session, address: Address) -> tuple[Fields, Grids]:
-    group = Contents.fetch(session, address.path, levels=0)
     if address.view:
-        with whole(session, group.ref) if address.snapshot else contextlib.nullcontext():
-            fields = Fields.of_view(session, group, address.view)
+        view = served_view(session, address.path, address.view, is_addressed=bool(address.snapshot))
+        fields = Fields.of_view(view)
     else:
-        fields = Fields.of_group(session, group, address)
+        fields = Fields.of_group(session, address)
     return fields, Grids(fields)
 
 

@@ -9,9 +9,7 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from upwell._catalog import Contents
 from upwell._files.gathering import gather
-from upwell._group import Group
 from upwell._runs import Spans, common_steps, shown_steps
 from upwell._serving import unpacking
 from upwell._serving.addresses import Address
@@ -19,7 +17,9 @@ from upwell._serving.load import loaded_bytes
 from upwell._serving.views import Steps
 from upwell._session import Session
 from upwell._spec import dims_of
+from upwell._views.view import View
 from upwell._xarray.backend import dataset_of
+from upwell._xarray.viewing import variables_of
 from upwell.errors import InvalidArgument, LimitExceeded
 
 MAX_LISTED_STEPS = 20_000_000
@@ -42,20 +42,13 @@ class Fields:
     shown: dict[str, dict[str, Spans]] = field(default_factory=dict)  # Where not all indices are.
 
     @classmethod
-    def of_view(cls, session: Session, group: Contents, view: str) -> "Fields":
-        handle: Any = Group(session, group.ref)
-        raw = xr.open_dataset(handle, engine="upwell", view=view, cache=False, mask_and_scale=False)
-        packed: dict[str, _Packed] = {
-            str(name): (own, functools.partial(unpacking.unpacked, own.attrs, None))
-            for name, own in raw.variables.items()
-            if unpacking.is_packed(own.attrs, own.dtype)
-        }
-        dataset = xr.decode_cf(raw.copy(), concat_characters=False, decode_times=False)
-        return cls(dataset, VIEW_DIMS, True, packed)
+    def of_view(cls, view: View) -> "Fields":
+        raw = xr.Dataset(variables_of(view, {}), attrs=view.attrs)
+        return cls(xr.decode_cf(raw), VIEW_DIMS | {view.dim}, True, {})
 
     @classmethod
-    def of_group(cls, session: Session, group: Contents, address: Address) -> "Fields":
-        root = replace(gather(session, group.name, 1)[0], groups={})
+    def of_group(cls, session: Session, address: Address) -> "Fields":
+        root = replace(gather(session, address.path, 1)[0], groups={})
         dataset, runs = dataset_of(session, root, {}), Steps.of(root, address).runs
         labels = {
             dim: dataset[dim].variable.load() for dim in dataset.dims if dim in dataset.coords

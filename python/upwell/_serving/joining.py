@@ -1,0 +1,74 @@
+"""Opens a forecast's view as every protocol shows it: whole, and with the values of its parts."""
+
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell import _native
+from upwell._files import packing
+from upwell._serving.unpacking import Unpacked
+from upwell._session import Session
+from upwell._views.codings import Coding, Form
+from upwell._views.joined import Joined
+from upwell._views.view import Fixed, View, open_view
+from upwell.errors import NotFound, PermissionDenied
+
+
+@dataclass(frozen=True)
+class _PartCoding(Coding):
+    """xarray would give numbers for the cells that a valid range or netCDF's default fill masks."""
+
+    was_netcdf: bool
+    part: Unpacked = field(compare=False)
+
+    def values(self, cells: NDArray[Any]) -> NDArray[Any]:
+        return self.part.values(cells) if self.part.is_packed else super().values(cells)
+
+
+def _may_hide_gaps(variable: Joined | Fixed) -> bool:
+    codings = {*variable.codings} if isinstance(variable, Joined) else set()
+    packed = (
+        c.attrs.keys() for c in codings if c.attrs.keys() & packing.FACTORS and not c.holds_times
+    )
+    return any("_FillValue" not in keys or keys & packing.LIMITS for keys in packed)
+
+
+def _unpacked(joined: Joined, specs: dict[int, _native.ArraySpec]) -> Joined:
+    if not specs.keys() >= {*filter(None, joined.arrays)}:
+        raise NotFound(f"a part of {joined.form.name!r} went while its view was opened")
+    parts = {array: Unpacked(specs[array]) for array in joined.arrays if array}
+    form, last = joined.form, next(reversed(parts.values()))
+    if form.is_as_stored and last.is_packed:
+        attrs = {key: last.attrs[key] for key in form.attrs if key in last.attrs}
+        form = Form(form.name, last.dtype, attrs, last.dtype.type(np.nan))
+    codings = [
+        _PartCoding(own.dtype, own.fill, own.is_hand_made, own.texts, part.was_netcdf, part)
+        if (part := parts.get(array))
+        else own
+        for array, own in zip(joined.arrays, joined.codings, strict=True)
+    ]
+    return replace(joined, form=form, codings=codings)
+
+
+def _check_is_whole(session: Session, group: str) -> None:
+    """Without one part, the indices of a snapshot's view would shift."""
+    if session.list(group).lacks_moved:
+        raise PermissionDenied(
+            f"part of {group!r} has been moved out of your reach since this snapshot, so its view "
+            "cannot be shown; ask /current for that of the present"
+        )
+
+
+def served_view(session: Session, group: str, kind: str, *, is_addressed: bool) -> View:
+    """`is_addressed` says that the session is a snapshot which later requests may name."""
+    if is_addressed:
+        _check_is_whole(session, group)
+    view = open_view(session, group, kind)
+    if is_addressed:
+        _check_is_whole(session, group)
+    packed = {name: own for name, own in view.variables.items() if _may_hide_gaps(own)}
+    specs = {info.id: info.spec for info in session.list(group).arrays} if packed else {}
+    unpacked = {n: _unpacked(own, specs) for n, own in packed.items() if isinstance(own, Joined)}
+    return replace(view, variables=view.variables | unpacked)
