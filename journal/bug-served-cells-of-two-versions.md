@@ -8,8 +8,8 @@ from a temporary snapshot, which requests share if it was taken after they arriv
 The script now gets 600 right replies of 600. `test_a_series_is_of_one_version_whenever_a_commit_comes` commits before every read.
 
 **An address outlasted an added `calendar` or `missing_value`.** The log counted only changed or removed ones, since programs add attributes just after they create an array. Ending
-the name for every addition would take the plain address from all such programs. So the server tells the log that an array was opened, and from level 6 on any change to
-`MeaningOf` an opened array ends its addresses. The test is `test_an_added_meaning_ends_only_an_address_that_was_opened`.
+the name for every addition would take the plain address from all such programs. So the server tells the log that an array was opened, and from level 6 on a `ChangedMeaning`
+of an opened array ends its addresses. My first try also counted added units, and `test_an_address_outlasts_ordinary_work` showed that to be too much. The test is `test_an_added_meaning_ends_only_an_address_that_was_opened`.
 
 **A tree gave one group from before a commit and another from after a later one.** A write guarded only the arrays of its own group. Guarding the whole top group would let
 unrelated datasets end each other's addresses. So the note of an opening says how far up its tree reaches, and the guard covers that. It costs availability: groups that were once

@@ -231,7 +231,7 @@ bool UnpacksOtherwise(const ArrayEntry& before, const ArrayEntry& after) {
 // No client knows a cell of an array that has none.
 bool MeansOtherwise(const ArrayEntry& before, const ArrayEntry& after) {
   return std::ranges::count(before.spec.shape, 0) == 0 &&
-         MeaningOf(before.attributes.Unpack()) != MeaningOf(after.attributes.Unpack());
+         !ChangedMeaning(before.attributes.Unpack(), after.attributes.Unpack()).empty();
 }
 
 void NoteEdit(Marker& marker, const pb::Edit& edit, const ArrayEntry& before,

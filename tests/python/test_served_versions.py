@@ -392,7 +392,7 @@ def _address_and_constraint(key):
 @pytest.mark.parametrize("is_written", [False, True])
 @pytest.mark.parametrize(
     ("array", "key", "value"),
-    [("time", "calendar", "360_day"), ("v", "missing_value", 0), ("v", "units", "K")],
+    [("time", "calendar", "360_day"), ("v", "missing_value", 0)],
 )
 def test_an_added_meaning_ends_only_an_address_that_was_opened(
     server, store, name, array, key, value, is_written
