@@ -40,10 +40,21 @@ compares every reader with one model, and demands that an open one refuses exact
 - A part that appends, and was prepared before a label of its variables was overwritten, is refused and must be prepared again.
 - An opening also reads the other labels of up to 10,000 cells. A larger one cannot be compared, so writing it again with the same values makes
   an open dataset raise.
-TIMES
+
+Medians in ms, of three runs in turn with 0.5.0 on two nodes. The machine was very busy, and its noise is larger than most differences.
+
+| Call | 0.5.0 | With the fix |
+| --- | --- | --- |
+| Open a dataset of 1 variable | 40, 25, 39 | 26, 28, 37 |
+| Open one of 200 | 105, 72, 94 | 82, 78, 114 |
+| Open a view of 60 cycles of 10 variables | 169, 135, 164 | 134, 120, 191 |
+| Read one small step again | 0.09, 0.09, 0.11 | 0.10, 0.12, 0.11 |
+| Read a variable of that view | 10.1, 6.7, 8.4 | 7.6, 5.4, 11.7 |
+| Overwrite a step among 200 variables | 12.7, 8.1, 11.9 | 8.4, 11.6, 15.6 |
+
 ## What is left, and wrong guesses
 
-A coordinate that lies along the steps and is not kept, such as the latitudes of a moving nest, is read on demand like a variable. Its count also rises with every
+A coordinate that lies along the steps and has over 10,000 cells, such as the latitudes of a moving nest, is read on demand like a variable. Its count also rises with every
 restart of its run, so going by that would refuse the steps before the restart too. If xarray has loaded it before it is rewritten, later cells come under the
 old values. `test_a_large_label_along_the_steps_is_guarded` is expected to fail. A fix needs the log to say which steps of a label were overwritten.
 

@@ -67,8 +67,11 @@ Task<Result<RangeSet>> WithdrawnUnder(Client& client, const ArrayInfo& coordinat
   const auto listing = co_await List(client, ParentOf(coordinate.spec.name));
   if (listing.code() == Code::kPermissionDenied) co_return withdrawn;
   UPWELL_CO_TRY(listing);
-  for (const Range& run : GroupSteps::Along(*listing, coordinate.spec.order).withdrawn())
-    withdrawn.Add(run.start, run.stop);
+  for (const GroupSteps& run : GroupSteps::Along(*listing, coordinate.spec.order).Runs()) {
+    // A member with times of its own has no cells under these.
+    if (std::ranges::count(run.arrays(), coordinate.id, &ArrayInfo::id) == 0) continue;
+    for (const Range& steps : run.withdrawn()) withdrawn.Add(steps.start, steps.stop);
+  }
   co_return withdrawn;
 }
 

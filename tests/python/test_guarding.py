@@ -98,6 +98,18 @@ def test_only_the_cells_whose_labels_changed_are_refused(store, forecast, openin
     assert (data.sst == 1).all()
 
 
+def test_a_grid_that_moves_with_the_steps_is_guarded_step_by_step(forecast, opening):
+    run = forecast["2027-01-05"]
+    run.create_array("lon", (3, 2), "f4", dims=("time", "x"))[:] = 10
+    run["sst"].attrs["coordinates"] = "lat lon"
+    rows = opening(forecast).sst.variable.squeeze()
+    run.unpublish(2)
+    run.append({"time": 12, "sst": [4, 4], "lon": [40, 40]})
+    assert (rows[:2] == 1).all()
+    with pytest.raises(upwell.Dropped, match="lon"):
+        rows[2].compute()
+
+
 def test_a_label_that_is_too_large_to_keep_is_guarded(forecast, monkeypatch):
     monkeypatch.setattr(opened_labels, "MAX_OTHER_LABEL_CELLS", 1)
     data, run = OPENINGS["dataset"](forecast), forecast["2027-01-05"]
@@ -165,3 +177,14 @@ def test_a_large_label_along_the_steps_is_guarded(store, name, url):
     store[name]["lat"][:] = store[name]["sst"][:] = 1
     with pytest.raises(upwell.Dropped):
         data.sst.load()
+
+
+def test_the_restart_of_a_nest_leaves_its_runs_times_open_to_correction(forecast, url):
+    run = forecast["2027-01-05"]
+    upwell.to_upwell(xr.Dataset({"rain": ("time", [1.0])}, {"time": [0]}), f"{url}/2027-01-05/nest")
+    run.set_members("nest")
+    run["nest"].unpublish(0)
+    run["time"][0] = 3
+    assert run["time"][0] == 3
+    with pytest.raises(upwell.InvalidArgument, match="withdrawn step"):
+        run["nest/time"][0] = 3

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from upwell import _native
+from upwell._guarding import kept_cells
 from upwell._session import MAX_SHARED_SESSIONS, Session
 from upwell._stats import ReaderStats
 from upwell._views.parts import Field
@@ -53,6 +54,14 @@ class Source:
             key = field.dtype, field.shape, (stored := cells.tobytes())
             field.cells = kept.setdefault(key, np.ndarray(cells.shape, cells.dtype, stored))
         return found
+
+    def read_labels(self, fields: Sequence[Field]) -> None:
+        """Gives them their cells, with zeros in dropped steps. They have one rank."""
+        unread = [field for field in dict.fromkeys(fields) if field.cells is None]
+        self.read_corners([field for field in unread if not field.info.dropped])
+        for field in unread:
+            if field.cells is None:
+                field.cells = kept_cells(self.session, field.info)
 
     def stats(self) -> ReaderStats:
         return ReaderStats.of(self.reader.stats())

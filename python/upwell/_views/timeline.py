@@ -8,7 +8,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from upwell._fills import NOT_A_TIME
-from upwell._guarding import kept_cells
 from upwell._keys import Indices
 from upwell._steps import steps_in
 from upwell._views import clocks
@@ -73,10 +72,7 @@ class Timeline:
         self.has_dates = bool(found and found[0].calendar)
         self.calendar = (found[0].calendar if found else None) or clocks.USUAL_CALENDAR
         self.tick_ns = min((clock.tick_ns for clock in found), default=clocks.MICROSECOND_NS)
-        source.read_corners([field for field in fields if not field.info.dropped])
-        for field in fields:
-            if field.cells is None:
-                field.cells = kept_cells(source.session, field.info)
+        source.read_labels(fields)
         self._decoded = functools.cache(self._decode)
         self.runs = {part: self._run(part, label) for part, label in begun.items()}
         del self._decoded

@@ -331,6 +331,9 @@ class _Builder:
             else:
                 self._variables[shown] = joined = self._stacked(name, fields, level)
                 stacked.append((joined, level))
+                if name in labels and self._source.session.snapshot is None:
+                    small = [f for f in present if math.prod(f.shape) <= MAX_OTHER_LABEL_CELLS]
+                    self._source.read_labels(small)
             listed |= {shown} if name in labels and shown != name else set()
             self._texts |= {shown} if _attributes.note(newest.attributes, "text") else set()
         if clash := sorted(axes & self._sizes.keys() - {steps}):

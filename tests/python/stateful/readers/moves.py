@@ -68,6 +68,8 @@ def restart(world, random, day, path, run):
     first, others = random.choice(firsts), []
     if world.has_members(day, path):
         for member in (own for at, own in world.cycles[day].items() if at):
+            if member.steps and not {s.hour for s in member.steps} & {s.hour for s in run.steps}:
+                return None  # It could be the means of the run's steps, which go by index.
             before = run.steps[first - 1].hour if first else -np.inf
             others.append((member, sum(step.hour <= before for step in member.steps)))
     if others and any(own.first_kept for own in world.cycles[day].values()):

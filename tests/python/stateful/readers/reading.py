@@ -97,7 +97,7 @@ def handle(world, random, day, path, run):
 
 
 def dataset(world, random, day, path, run):
-    published, chunks = random.random() < 0.7, random.choice([None, {"time": 1}])
+    published, chunks = random.random() < 0.7, random.choice([None, {}])
     options = {"published": published, "chunks": chunks, "cache": False}
     if random.random() < 0.5:
         data = xr.open_dataset(world.other[world.name(day, path)], **options)
