@@ -19,3 +19,10 @@ opened as one tree stay tied, also for clients that open one alone. The test is 
 Raising `reused_at` instead would have needed no new field, but the view would have shifted again when the cycle came back. The test is `tests/cluster/test_served_views.py`.
 
 Two tiles are two reads, and may still show two versions unless they use an address from `/current`. No request says which others it belongs with.
+
+The snapshot costs time while the log moves. These are medians in ms of 30 series of 100 steps on a small grid, in three turns on a very busy machine. Large inputs were not timed.
+
+| | 0.5.0 | Fixed |
+| --- | --- | --- |
+| At rest | 38, 32, 22 | 39, 39, 26 |
+| Under constant commits | 89, 68, 61 | 133, 88, 68 |
