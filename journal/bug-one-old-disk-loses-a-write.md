@@ -17,6 +17,7 @@ That alone kept a stand-in's old disk from giving old cells, but left etcd on th
 - A commit that is sent again is content with the pulse that its first try asked for. Otherwise a slow archive would never let it end.
 
 **Cost.** With three machines up, one more sync runs beside the other two. With two of three up, each commit waits for a pulse, and those come 50 ms apart in a directory and 500 ms in S3.
+A small write from Python, in turn with 0.5.0 on a very busy machine, had medians of 12.1 to 14.1 ms against 10.9 to 15.5, in three runs each. With one machine down they were 49 to 52 ms against 9 to 14. S3 and large writes were not timed.
 If the archive is away as well, commits fail with `OutcomeUnknown`, and nodes do not start after a power cut. 0.5.0 went on through those two faults. That cannot be kept: an old disk would then leave no trace.
 
 **Tests.** `OneOldDisk.*` and `SpareBookmark.*`, which fail with the planted bug `no-spare-bookmark`, and `test_a_former_member_makes_up_a_majority_*`. Four stories of `OldLog` wrote or started with one of three machines and the archive away.
