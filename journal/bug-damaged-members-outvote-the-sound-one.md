@@ -21,4 +21,6 @@ And a lone winner first gave its last batch along with the proven ones. A test w
 
 **Tests.** `TwiceDamagedEtcd.*`, `DamagedEtcd.TwoHeads*`, and three in `test_etcd_damage.py` on two members and on a leader. A read may now end before a damaged batch, so the older tests read on until the log's end.
 
+The control of the tester's script asserts that the leader has not changed. It now does change, since the member that was cut off is killed for doing no work, and rejoins. A copy without that line passes.
+
 **Left.** The same damage in two members' last batch has no checksum to refute it.

@@ -9,4 +9,4 @@
 **Fix.** A recovery on an archive in which no cluster has stored a pulse is a restore, however the backup got there. The log's founding record keeps the era of the last one, also through later recoveries,
 and nodes refuse clients from before it. The nodes decide, so it holds for older clients too. It costs nothing.
 
-**Test.** `test_restored_cluster.py`.
+**Test.** `test_restored_cluster.py`. An older test in `test_restored_clients.py` wrote through such a handle on its way to a second restore. It now asserts the refusal, and connects again.

@@ -29,7 +29,11 @@ def test_old_handles_fail_and_a_new_connection_sees_the_restored_cluster(cluster
     sea[0] = 1
     cluster.run("flush")
     cluster.run("backup", tmp_path / "backup")
+    first = cluster.connect(timeout=5)["sea"]
     restore()
+    with pytest.raises(upwell.Unavailable, match="restored to an earlier time"):
+        first[0]
+    sea = cluster.connect()["sea"]
     for count in range(200):
         sea.attrs["count"] = count
     sea.append(np.full(4, 2, "int32"))
