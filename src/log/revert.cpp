@@ -266,7 +266,8 @@ class Reverter {
                    name);
     }
     KeepCounters(*latest, *entry);
-    if (now && !WasWritten(then.id()) && DigestOf(*entry) == DigestOf(*now)) {
+    const bool was_taken_out = state_.level >= Level::kRelease06 && !draft_.now().Find(then.id());
+    if (now && !was_taken_out && !WasWritten(then.id()) && DigestOf(*entry) == DigestOf(*now)) {
       // A part for it may have been worked out from cells that are being undone.
       entry->steps.withdrawals = {{0, state_.version}};
       if (state_.level >= Level::kRelease06) draft_.Put(std::move(entry));
@@ -280,7 +281,6 @@ class Reverter {
     if (state_.level >= Level::kRelease06) entry->reached_shape = ReachedShape(*latest);
     entry->settled_steps = then.settled_steps;
     entry->watch_key = 0;
-    const bool was_taken_out = state_.level >= Level::kRelease06 && !draft_.now().Find(then.id());
     RestoreLayouts(was_taken_out ? nullptr : now.get(), *entry);
     draft_.EndName(name);
     draft_.Put(std::move(entry));
