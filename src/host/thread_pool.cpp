@@ -1,15 +1,24 @@
 #include "host/thread_pool.h"
 
 #include <pthread.h>
+#include <sys/mman.h>
 
 #include <csignal>
 #include <ctime>
+#include <system_error>
 
 namespace upwell {
 namespace {
 
 constexpr std::size_t kLastingIdleThreads = 4;
 constexpr std::time_t kLongestIdleS = 2;
+
+// A thread takes a stack and an arena. Under `ulimit -v` they must leave room for the cells.
+bool HasSpareAddresses() {
+  constexpr std::size_t kSpareBytes = std::size_t{512} << 20U;
+  void* const room = mmap(nullptr, kSpareBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return room != MAP_FAILED && munmap(room, kSpareBytes) == 0;
+}
 
 }  // namespace
 
@@ -29,15 +38,26 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::Submit(std::function<void()> work) {
-  {
-    const std::lock_guard lock(mutex_);
-    queue_.push_back(std::move(work));
-    if (queue_.size() > idle_ && threads_.size() < max_threads_) {
-      const auto self = threads_.emplace(threads_.end());
-      *self = std::thread([this, self] { Work(self); });
-    }
+  std::unique_lock lock(mutex_);
+  if (queue_.size() >= idle_ && threads_.size() < max_threads_) TryToStartThread();
+  if (threads_.empty()) {
+    lock.unlock();
+    work();
+    return;
   }
+  queue_.push_back(std::move(work));
+  lock.unlock();
   sem_post(&waiting_work_);
+}
+
+void ThreadPool::TryToStartThread() {
+  if (!threads_.empty() && !HasSpareAddresses()) return;
+  const auto self = threads_.emplace(threads_.end());
+  try {
+    *self = std::thread([this, self] { Work(self); });
+  } catch (const std::system_error&) {
+    threads_.erase(self);
+  }
 }
 
 void ThreadPool::Work(std::list<std::thread>::iterator self) {
