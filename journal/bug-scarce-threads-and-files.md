@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| Under a limit on address space, a write ended the program with SIGABRT. | `ThreadPool::Submit` let the exception of a thread that could not start into a coroutine. | The threads that exist do the work, or else the caller. That alone let threads take the room of the cells, so a pool adds one only while 512 MiB of addresses are free. |
+| Under a limit on address space, a write ended the program with SIGABRT. | `ThreadPool::Submit` let the exception of a thread that could not start into a coroutine. | The threads that exist do the work, or else the caller. That alone let threads take the room of the cells, so a pool adds one only while 512 MiB of addresses are free, and 128 more for each that it has. |
 | With 400 jobs and 256 open files, nodes said that their disks had failed, and were expelled. | Connections took every descriptor, so the journal could not open its next file. | A node keeps a quarter of its limit for itself, up to 2,048, and half as much again for its peers. |
 | 256 reading threads left a program no file of its own. | Each got a socket for the notaries, which no budget counted. | Those take a 24th of the limit at most, out of the budget. Other threads ask through a lane. |
 

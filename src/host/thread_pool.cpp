@@ -13,11 +13,14 @@ namespace {
 constexpr std::size_t kLastingIdleThreads = 4;
 constexpr std::time_t kLongestIdleS = 2;
 
-// A thread takes a stack and an arena. Under `ulimit -v` they must leave room for the cells.
-bool HasSpareAddresses() {
+// Under `ulimit -v`, threads must leave room for the cells. Each takes its stack at once, and its
+// arena only once it runs, so those that exist count too.
+bool HasAddressesFor(std::size_t threads) {
   constexpr std::size_t kSpareBytes = std::size_t{512} << 20U;
-  void* const room = mmap(nullptr, kSpareBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  return room != MAP_FAILED && munmap(room, kSpareBytes) == 0;
+  constexpr std::size_t kThreadBytes = std::size_t{128} << 20U;
+  const std::size_t bytes = kSpareBytes + threads * kThreadBytes;
+  void* const room = mmap(nullptr, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return room != MAP_FAILED && munmap(room, bytes) == 0;
 }
 
 }  // namespace
@@ -51,7 +54,7 @@ void ThreadPool::Submit(std::function<void()> work) {
 }
 
 void ThreadPool::TryToStartThread() {
-  if (!threads_.empty() && !HasSpareAddresses()) return;
+  if (!threads_.empty() && !HasAddressesFor(threads_.size())) return;
   const auto self = threads_.emplace(threads_.end());
   try {
     *self = std::thread([this, self] { Work(self); });
