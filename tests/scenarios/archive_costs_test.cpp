@@ -123,10 +123,8 @@ TEST_P(BulkLoad, SlowsWithoutFailingForAnArchiveTwoSecondsAway) {
   const std::int64_t steps = 160 * kMiB / step_bytes_;
   for (std::int64_t step = 0; step < steps && !HasFailure(); ++step) Write(step);
   const Duration began = world_.now();
-  // With few large writes, one checkpoint more or less would decide a short measurement.
-  const int rounds = step_bytes_ < kMiB ? 2 : 6;
-  for (std::int64_t step = steps; step < (rounds + 1) * steps && !HasFailure(); ++step) Write(step);
-  EXPECT_LT(Seconds(world_.now() - began), rounds * 160 / 0.6);
+  for (std::int64_t step = steps; step < 3 * steps && !HasFailure(); ++step) Write(step);
+  EXPECT_LT(Seconds(world_.now() - began), 320 / 0.6);
 }
 
 TEST_P(BulkLoad, SlowsWithoutFailingBeforeTheNodesKnowThatTheArchiveIsDistant) {

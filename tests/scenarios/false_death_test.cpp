@@ -14,11 +14,12 @@
 namespace upwell::sim {
 namespace {
 
-enum class Victim : std::uint8_t { kNotary, kOther };
+enum class Victim : std::uint8_t { kNotary, kOther, kOtherThatHearsThePanel };
 
 struct FalseDeath {
   // If the array `has_grown`, step 2 is there, but nobody has written it.
-  explicit FalseDeath(Victim kind, bool has_grown = true) {
+  explicit FalseDeath(Victim kind, bool has_grown = true)
+      : hears_the_panel(kind == Victim::kOtherThatHearsThePanel) {
     const Transaction grow{.edits = {edit::Resize{scenario.array.id, {has_grown ? 3 : 2, 10, 16}}}};
     EXPECT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, grow)).ok());
     scenario.world.RunFor(2400ms);
@@ -39,7 +40,14 @@ struct FalseDeath {
   bool Strike(const Transaction& change) {
     SimNetwork& network = scenario.world.network();
     const Duration began = scenario.world.now();
-    network.Cut(scenario.Committer().host, victim->host);
+    const std::string committer = scenario.Committer().host;
+    if (hears_the_panel) {
+      scenario.Hold([committer, to = victim->host](const Message& m) {
+        return m.from == committer && m.to == to;
+      });
+    } else {
+      network.Cut(committer, victim->host);
+    }
     network.Cut(victim->host, SimLogStore::kHost);
     network.SetFirewall(victim->host, SimNetwork::Firewall::kDeadProxy);
     EXPECT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, change)).ok());
@@ -75,6 +83,7 @@ struct FalseDeath {
   }
 
   Scenario scenario{Scenario::Nodes(5)};
+  const bool hears_the_panel;
   Box cells;
   Machine* victim = nullptr;
   User* reader = nullptr;
@@ -99,7 +108,8 @@ bool ReaderSeesNewLength(Victim kind, bool has_grown, int earlier_reads = 0) {
 
 class FalseDeaths : public testing::TestWithParam<Victim> {};
 INSTANTIATE_TEST_SUITE_P(OnAndOffThePanel, FalseDeaths,
-                         testing::Values(Victim::kNotary, Victim::kOther));
+                         testing::Values(Victim::kNotary, Victim::kOther,
+                                         Victim::kOtherThatHearsThePanel));
 
 TEST_P(FalseDeaths, HideNoNewCells) { EXPECT_TRUE(ReaderSeesNewCells(GetParam())); }
 
@@ -151,10 +161,10 @@ TEST_P(FalseDeaths, CostNoBarrierToAReadThatNeedsNoLength) {
 TEST(Sabotage, FalseDeath) {
   const absl::Cleanup mend = [] { active_sabotage.clear(); };
   active_sabotage = "notaries-cover-new-steps";
-  EXPECT_FALSE(ReaderSeesNewCells(Victim::kOther));
+  EXPECT_FALSE(ReaderSeesNewCells(Victim::kOtherThatHearsThePanel));
   active_sabotage = "notaries-cover-length";
-  EXPECT_FALSE(ReaderSeesNewLength(Victim::kOther, true));
-  EXPECT_FALSE(ReaderSeesNewLength(Victim::kOther, false, 50));
+  EXPECT_FALSE(ReaderSeesNewLength(Victim::kOtherThatHearsThePanel, true));
+  EXPECT_FALSE(ReaderSeesNewLength(Victim::kOtherThatHearsThePanel, false, 50));
 }
 #endif
 

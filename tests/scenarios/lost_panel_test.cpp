@@ -231,6 +231,16 @@ TEST_F(PanelOfLevel5, TheReturnOfOneEndsThatWait) {
   EXPECT_EQ(Finish(), "");
 }
 
+TEST_F(PanelOfLevel5, WordsCountOnlyOnceItHasFaded) {
+  const Box box = ChunkAwayFrom(others);
+  const Duration cut_at = world.now();
+  Maroon(others);
+  world.RunFor(2s);
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  Write(box);
+  EXPECT_GT(world.now() - cut_at, NotaryFadesAfter(OldNodes()));
+}
+
 TEST_F(PanelOfLevel5, IsReplacedOnceTheUpgradeIsOver) {
   scenario.cluster.node_options().release = {};
   for (Machine& machine : scenario.cluster.machines) {

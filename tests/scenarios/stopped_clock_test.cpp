@@ -130,6 +130,7 @@ TEST(Freshness, ACalmReadCostsNoBarrierHoweverSeldomItComes) {
 TEST(Freshness, ASilentOrLateNotaryCostsNoWaitAndBarriersOnlyMeanwhile) {
   Pause pause(false);
   Scenario& scenario = pause.scenario;
+  const std::int64_t at_first = scenario.Total("barrier_reads");
   const std::vector<Machine*> notaries = scenario.Notaries();
   ASSERT_EQ(notaries.size(), 3);
   for (const Duration delay : {Duration::max(), Duration(1s)}) {
@@ -145,6 +146,7 @@ TEST(Freshness, ASilentOrLateNotaryCostsNoWaitAndBarriersOnlyMeanwhile) {
       }
     }
   }
+  EXPECT_LE(scenario.Total("barrier_reads") - at_first, 2 * 3 * 3);  // One for each read.
   scenario.world.datagrams().detain = nullptr;
   scenario.KeepReading(pause.regular, pause.chunk, 10ms);
   scenario.world.RunFor(100ms);

@@ -217,7 +217,8 @@ Task<bool> LogBookmark::AwaitSynced(Duration patience, const Backing* backing) {
   // A log that is put back may say three copies, so three machines must know of any change to two.
   const std::size_t places =
       noted_thrice_ < thrice_through_ && !Sabotaged("two-bookmarks") ? kMostCopies : kFewestCopies;
-  if (!SpansMachines(state) || Sabotaged("no-spare-bookmark")) backing = nullptr;
+  if (!SpansMachines(state) || Sabotaged("no-spare-bookmark") || Sabotaged("two-bookmarks"))
+    backing = nullptr;
   const std::size_t with_spare =
       SureBookmarksFor(places, state, CountMachines(state, VotersFor(places))) + 1;
   const auto is_everywhere = [&] {
