@@ -6,7 +6,6 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-from test_history import command
 from test_history_reach import add_user, outside  # noqa: F401
 from test_public import _running, get, server, shown, site, store  # noqa: F401
 from test_public_steps import chunk_at, run  # noqa: F401
