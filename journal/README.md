@@ -5,6 +5,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 [The manual](../README.md#manual) describes it as it is. In entries up to 0.3.0, a table's rows often include the changes above them.
 
 Each file `bug-NAME.md` records one bug: who found it, its cause, the fix and the test. [The testers' findings](testers.md) sum up the search for them.
+The scripts and leads of those who tested 0.5.0 and its fixes are in [testers/](testers), and [a second reader](replaced-tests.md) judged the tests that those fixes replaced.
 Three more files settle [the eased fault tests](eased-tests.md), [where the documents disagreed](contradictions.md) and [an unexplained stall](unexplained-stall.md).
 
 ## Keeping the promises
@@ -16,6 +17,10 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [Users live in the log, and members give receipts](users.md)
 - [Snapshots that copy nothing, and a catalog of ten years](catalog-history.md)
 - [A day of history, and a revert in one commit](history.md)
+- [History gives way only on proof](room-on-proof.md)
+- [Freeing a full archive](freeing-a-full-archive.md)
+- [One way to claim a destination](claiming-a-destination.md)
+- [A branch that was lost, and the bugs that it had found](lost-branch.md)
 - [A day of commits without the archive](long-outage.md)
 - [A catalog that edits do not copy](catalog.md)
 - [Datasets from other tools: whole, and as labelled](datasets.md)

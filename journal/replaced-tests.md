@@ -22,6 +22,9 @@ A model that wrote none of the changes read those to existing tests, from `f0f97
 | `full_archive_is_not_freed_behind_a_backlog.py` | 72 MiB did not fit its set-up, so it stores 48. | As strict. It is still expected to fail. |
 | `LostCells`, `FullArchive`, `Backups`, `test_source_guards.py`, `test_restored_clients.py` | History is on, or checks were added. | Stricter. |
 
+Three were mended after this reading, with no second reader. `BulkLoad…TwoSecondsAway` has its first workload and limit again, and passes. `Freshness…` allows one barrier for each read.
+`PanelOfLevel5` has a story of an operator's word.
+
 ## Still loosened from before
 
 - `BulkLoad.SlowsToTheArchivesRateWithoutStopping`, `Paces.AReadTakesAtMostFiveMessages`, `test_a_series_at_a_point_...`, `FalseDeaths.CostNoBarrier...` and `Swap.*` are unchanged.

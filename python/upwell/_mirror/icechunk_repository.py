@@ -132,7 +132,7 @@ class IcechunkRepository:
             version = plan.after.since.version
             if draft.has_uncommitted_changes:
                 parent = draft.snapshot_id
-                tip = draft.flush(f"Mirror version {version}", {VERSION_KEY: version})
+                tip = draft.flush(f"Mirror version {version}", metadata={VERSION_KEY: version})
                 files = self._sync(files, pool)  # Before the branch names any of them.
                 repository.reset_branch(BRANCH, tip, from_snapshot_id=parent)
                 self._sync(files, pool)
