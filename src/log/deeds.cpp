@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <map>
 
+#include "base/limits.h"
 #include "log/catalog_rules.h"
 #include "log/declarations.h"
 #include "log/references.h"
+#include "log/step_rules.h"
 
 namespace upwell {
 namespace {
@@ -55,7 +57,7 @@ class DeedFinder {
     const std::string& name = old.spec.name;
     const auto now = after_.Find(old.id());
     if (!now || now->spec.name != name) return NoteLeft(name, now ? &now->spec.name : nullptr);
-    if (const Range steps = SpanOfExtra(old.published, now->published); steps.count() > 0)
+    if (const Range steps = SpanWithdrawn(old, *now); steps.count() > 0)
       deeds_.push_back(MakeDeed(pb::Deed::WITHDREW, name, steps));
     if (old.attributes.digest() != now->attributes.digest())
       CompareAttributes(name, old.attributes.Unpack(), now->attributes.Unpack());
@@ -85,6 +87,16 @@ class DeedFinder {
   }
 
  private:
+  // The published steps that were withdrawn or, failing those, the others.
+  Range SpanWithdrawn(const ArrayEntry& old, const ArrayEntry& now) const {
+    const Range published = SpanOfExtra(old.published, now.published);
+    if (published.count() > 0 || level_ < Level::kRelease06) return published;
+    RangeSet withdrawn = WithdrawnSteps(now);
+    if (withdrawn.runs().empty()) return {};
+    withdrawn.Remove(old.spec.shape[old.layout->order_dim], kMaxExtent);
+    return SpanOfExtra(withdrawn, WithdrawnSteps(old));
+  }
+
   void CompareAttributes(const std::string& name, const Attributes& old, const Attributes& now) {
     if (WithoutNotes(old) != WithoutNotes(now))
       deeds_.push_back(MakeDeed(pb::Deed::EDITED_ATTRIBUTES, name));

@@ -91,4 +91,20 @@ Status CarryKeptMarks(CatalogDraft& draft) {
   return {};
 }
 
+Status RevertKeptMark(CatalogDraft& draft, const std::string& name, Version version) {
+  const Catalog& now = draft.now();
+  if (draft.state().level < Level::kRelease06 || !now.Has(name) || HasKeptMark(now, name))
+    return {};
+  const ArrayId* array = now.names.Get(name);
+  const std::uint64_t id = array != nullptr ? Raw(*array) : GroupIdIn(*now.groups.at(name));
+  for (std::string above = ParentOf(name); !above.empty(); above = ParentOf(above)) {
+    const FormerEntry* then = draft.before().history().At(above, version);
+    if (then != nullptr && then->group && CameBackWith(*then->group, id) &&
+        GroupIdIn(*then->group) != GroupIdIn(*now.groups.at(above))) {
+      return SetMark(draft, name, kKeptKey, then->group->at(kKeptKey));
+    }
+  }
+  return {};
+}
+
 }  // namespace upwell

@@ -26,4 +26,7 @@ Status DateKeptMark(CatalogDraft& draft, const std::string& name);
 // Marks what the change has renamed out of the group with which it was brought back.
 Status CarryKeptMarks(CatalogDraft& draft);
 
+// Marks what a revert to `version` has brought back without the group whose mark then served it.
+Status RevertKeptMark(CatalogDraft& draft, const std::string& name, Version version);
+
 }  // namespace upwell

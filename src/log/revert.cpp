@@ -11,6 +11,7 @@
 #include "log/cover.h"
 #include "log/cycles.h"
 #include "log/encoding.h"
+#include "log/kept.h"
 #include "log/moment_book.h"
 #include "log/references.h"
 #include "log/runs.h"
@@ -55,6 +56,7 @@ class Reverter {
     if (!groups_.empty() || !arrays_.empty()) UPWELL_TRY(RestoreGroupsAbove());
     for (const auto& [name, attributes] : groups_) RestoreGroup(name, *attributes);
     for (const auto& [id, array] : arrays_) UPWELL_TRY(RestoreArray(*array));
+    UPWELL_TRY(RevertKeptMark(draft_, name_, moment_.version));
     if (!ParentOf(name_).empty() || !moment_.moment->left_out().empty())
       UPWELL_TRY(FitInWithOthers());
     UPWELL_TRY(SpareRevertedCycles(draft_, name_));

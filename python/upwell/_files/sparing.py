@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import os
 import re
 from collections.abc import Callable, Iterable, Iterator
@@ -20,6 +21,25 @@ _OF_A_CLUSTER = re.compile(
 
 def files_below(folder: Path) -> Iterator[str]:
     return (f"{at}/{name}" for at, _, names in os.walk(folder) for name in names)
+
+
+def _with_links(source: str) -> Iterator[str]:
+    """An attached file or Zarr array, and the symbolic links through which its chunks are read."""
+    yield source
+    folders, seen = [source], set()
+    while folders:
+        if (folder := os.path.realpath(folders.pop())) in seen:
+            continue
+        seen.add(folder)
+        with (
+            contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError),
+            os.scandir(folder) as entries,
+        ):
+            for entry in entries:
+                if entry.is_symlink():
+                    yield entry.path
+                if not entry.is_file(follow_symlinks=False) and os.path.isdir(entry):
+                    folders.append(entry.path)
 
 
 def _inside(place: Path, file: str) -> str | None:
@@ -52,7 +72,10 @@ class Guard:
             spellings.append(str(path.parent.resolve() / path.name))
         with contextlib.suppress(NotFound, DataLoss):  # It reads no file any more.
             files = self._client.list_attached(user.array, [] if user.name else spellings)
-            return {key for file in files if (key := inside(file.path)) is not None}
+            paths: Iterable[str] = (file.path for file in files)
+            if not place.startswith(BUCKET_SCHEME):
+                paths = itertools.chain.from_iterable(map(_with_links, paths))
+            return {key for key in map(inside, paths) if key is not None}
         return set()
 
     def check_sources(self, is_touched: Callable[[str], bool] = lambda _: True) -> None:
