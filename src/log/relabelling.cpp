@@ -11,6 +11,7 @@
 #include "log/breadth.h"
 #include "log/catalog_draft.h"
 #include "log/catalog_rules.h"
+#include "log/references.h"
 #include "log/step_rules.h"
 
 namespace upwell {
@@ -46,6 +47,17 @@ bool MayBeLabel(const Catalog& catalog, const ArrayEntry& array) {
 bool HasNewMeaning(const ArrayEntry& before, const ArrayEntry& after) {
   return before.attributes.digest() != after.attributes.digest() &&
          !ChangedMeaning(before.attributes.Unpack(), after.attributes.Unpack()).empty();
+}
+
+// Whether it has the same name in the same group, wherever that group has gone.
+bool KeepsItsPlace(const Catalog& before, const ArrayEntry& old, const Catalog& now,
+                   const ArrayEntry& array) {
+  if (old.spec.name == array.spec.name) return true;
+  const std::string from = ParentOf(old.spec.name);
+  const std::string to = ParentOf(array.spec.name);
+  return !from.empty() && !to.empty() &&
+         old.spec.name.substr(from.size()) == array.spec.name.substr(to.size()) &&
+         GroupIdIn(*before.groups.at(from)) == GroupIdIn(*now.groups.at(to));
 }
 
 // `labels` lie directly in `group`.
@@ -98,7 +110,7 @@ void NoteRelabelled(LogState& state, const Catalog& before, const CommittedWrite
     const std::string group = ParentOf(array->spec.name);
     if (old && (HasNewMeaning(*old, *array) || old->reverted_at != array->reverted_at))
       changed.insert(id);
-    const bool has_come = (!old || old->spec.name != array->spec.name) && before.Has(group);
+    const bool has_come = (!old || !KeepsItsPlace(before, *old, *now, *array)) && before.Has(group);
     if ((has_come || changed.contains(id)) && MayBeLabel(*now, *array))
       labels[group].insert(array->spec.name);
   });
