@@ -20,6 +20,7 @@ Three more files settle [the eased fault tests](eased-tests.md), [where the docu
 - [History gives way only on proof](room-on-proof.md)
 - [Freeing a full archive](freeing-a-full-archive.md)
 - [One way to claim a destination](claiming-a-destination.md)
+- [What the fixes of 0.6.0 cost](cost-of-the-fixes.md)
 - [A branch that was lost, and the bugs that it had found](lost-branch.md)
 - [A day of commits without the archive](long-outage.md)
 - [A catalog that edits do not copy](catalog.md)

@@ -43,7 +43,7 @@ Only a barrier for each read excludes that, and it makes the main job wait 30 ti
 
 ## What it cost
 
-While a seat is silent, each read takes a barrier, which in the simulator is under 10 ms. Clients of 0.5.0 ask the nodes about every read.
+The main job [waits about 8% longer](cost-of-the-fixes.md) with all of the release's fixes. While a seat is silent, each read takes a barrier, which in the simulator is under 10 ms. Clients of 0.5.0 ask the nodes about every read.
 The scripts of the clones and of `recover` pass. That of `--dead` waits for `status` to advise it, which it no longer does while one seat answers. A copy that waits 6 s in its place gave 8 right reads of 8.
 
 **Tests.** `Notaries.TwoWhoseClocksStoodStill…` and `tests/scenarios/lost_panel_test.cpp`. The planted bugs `hear-most-notaries` and `take-one-word` put the old rules back, and those stories then fail.
