@@ -55,9 +55,11 @@ bool KeepsItsPlace(const Catalog& before, const ArrayEntry& old, const Catalog& 
   if (old.spec.name == array.spec.name) return true;
   const std::string from = ParentOf(old.spec.name);
   const std::string to = ParentOf(array.spec.name);
-  return !from.empty() && !to.empty() &&
-         old.spec.name.substr(from.size()) == array.spec.name.substr(to.size()) &&
-         GroupIdIn(*before.groups.at(from)) == GroupIdIn(*now.groups.at(to));
+  // A top-level array lies in no group, and neither does a layout's copy.
+  const auto* then = before.groups.Get(from);
+  const auto* present = now.groups.Get(to);
+  return then != nullptr && present != nullptr && GroupIdIn(**then) == GroupIdIn(**present) &&
+         old.spec.name.substr(from.size()) == array.spec.name.substr(to.size());
 }
 
 // `labels` lie directly in `group`.
