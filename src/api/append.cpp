@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <deque>
 #include <map>
+#include <memory>
 #include <ranges>
 #include <set>
 
@@ -92,6 +94,9 @@ class AppendPlanner {
       if (array.decides) last_run = std::max(last_run.value_or(0), array.last_run);
       if (!array.given.empty() && (coordinate_ == nullptr || DatesBetter(array, *coordinate_)))
         coordinate_ = &array;
+      if (array.is_other_time && (dates_ == nullptr || DatesBetter(array, *dates_)))
+        dates_ = &array;
+      if (array.decides) expired_ = std::max(expired_, array.info->expired_steps);
     }
     // A resize may have given steps their labels again, while their cells are still withdrawn.
     if (last_run && coordinate_ != nullptr && coordinate_->has_steps())
@@ -99,8 +104,19 @@ class AppendPlanner {
     next_ = std::min(last_run.value_or(length_), length_);
   }
 
-  Result<Range> Plan(Transaction& transaction) const {
-    const std::int64_t start = new_.step ? *new_.step : PastDropped(Place());
+  // Where the steps would go if none had been dropped.
+  std::int64_t Wanted() const { return new_.step ? *new_.step : Place(); }
+  std::int64_t PastExpired(std::int64_t start) const {
+    for (const SeriesArray& array : arrays_) {
+      if (start >= next_ && new_.count > 0) start = PlaceAmongExpired(array, start);
+    }
+    return start;
+  }
+  std::int64_t FirstUsable(std::int64_t start) const {
+    return new_.step ? start : PastDropped(start);
+  }
+
+  Result<Range> Plan(std::int64_t start, Transaction& transaction) const {
     if (start < 0 || start > length_ || new_.count > kMaxExtent - start) {
       return Error(Code::kOutOfRange, "'{}' has {} steps, so step {} cannot be the next",
                    arrays_.front().info->spec.name, length_, start);
@@ -215,7 +231,10 @@ class AppendPlanner {
       if (IsPresent(label)) past_labels = step + 1;
       is_latest = is_latest && label < first;
     }
-    for (std::int64_t start = 0; start + new_.count <= next_ && !new_.repeat_labels; ++start) {
+    // A run that is going forward never goes back among the expired steps.
+    const bool goes_on = Rise(expired_) && LabelAt(stored, next_ - 1) < first;
+    for (std::int64_t start = goes_on ? expired_ : 0;
+         start + new_.count <= next_ && !new_.repeat_labels; ++start) {
       std::int64_t step = start;
       while (step < start + new_.count &&
              LabelAt(stored, step) == coordinate_->given[step - start] && IsWithdrawn(step)) {
@@ -242,15 +261,42 @@ class AppendPlanner {
   // has freed. Steps without times are known only by their indices, so they all may.
   std::int64_t CountExpiredTimes(const SeriesArray& array) const {
     if (coordinate_ == nullptr) return new_.count;
-    auto expired = coordinate_->stored | std::views::take(array.info->expired_steps) |
-                   std::views::filter(IsPresent);
+    const std::int64_t stop = array.info->expired_steps;
+    const std::int64_t count = CountWithin(*coordinate_, stop);
+    return dates_ == nullptr ? count : std::min(count, CountWithin(*dates_, stop));
+  }
+
+  // The period of the steps before `stop` includes the interval that leads up to the first.
+  static std::int64_t CountWithin(const SeriesArray& times, std::int64_t stop) {
+    auto expired = times.stored | std::views::take(stop) | std::views::filter(IsPresent);
     const auto [least, most] = std::ranges::minmax_element(expired);
+    const auto* first = std::get_if<long double>(&LabelAt(times.stored, 0));
+    const auto* second = std::get_if<long double>(&LabelAt(times.stored, 1));
+    const long double lead =
+        first != nullptr && second != nullptr ? std::max(*second - *first, 0.0L) : 0;
     const auto has_expired = [&](const StepLabel& time) {
-      if (!std::holds_alternative<long double>(time))
-        return !IsPresent(time) || std::ranges::count(expired, time) > 0;
-      return least != expired.end() && *least <= time && time <= *most;
+      const auto* number = std::get_if<long double>(&time);
+      if (number == nullptr) return !IsPresent(time) || std::ranges::count(expired, time) > 0;
+      return least != expired.end() && *least <= StepLabel(*number + lead) && time <= *most;
     };
-    return std::ranges::find_if_not(coordinate_->given, has_expired) - coordinate_->given.begin();
+    return std::ranges::find_if_not(times.given, has_expired) - times.given.begin();
+  }
+
+  bool Rise(std::int64_t stop) const {
+    return LabelAt(coordinate_->stored, 0) < LabelAt(coordinate_->stored, stop - 1);
+  }
+
+  // An append that ends past the expired steps may begin among them, after later times than its
+  // own. The steps that it takes there hold no cells, and keep their labels, which are in order.
+  std::int64_t FirstToLabel(const Range& steps) const {
+    const auto has_expired = [&](const SeriesArray& array) {
+      return !array.decides || array.info->expired_steps == expired_;
+    };
+    const bool disorders =
+        !new_.step && next_ < steps.start && steps.start < expired_ && expired_ < steps.stop &&
+        Rise(expired_) &&
+        coordinate_->given.front() <= LabelAt(coordinate_->stored, steps.start - 1);
+    return disorders && std::ranges::all_of(arrays_, has_expired) ? expired_ : steps.start;
   }
 
   // Among expired steps, a time goes where it keeps the labels in order. Any time that has not
@@ -262,8 +308,7 @@ class AppendPlanner {
     if (expired < new_.count) return std::max(start, stop - expired);
     const std::vector<StepLabel>& stored = coordinate_->stored;
     const StepLabel& first = coordinate_->given.front();
-    const bool rise = LabelAt(stored, 0) < LabelAt(stored, stop - 1);
-    while (rise && start + 1 < stop && LabelAt(stored, start + 1) < first) ++start;
+    while (Rise(stop) && start + 1 < stop && LabelAt(stored, start + 1) < first) ++start;
     return start;
   }
 
@@ -418,7 +463,10 @@ class AppendPlanner {
         conditions.emplace_back(
             edit::ExpectShape{id, array.info->shape_version, array.info->restarts});
       } else {
-        transaction.writes.push_back({id, array.BoxOf(steps), *cells->second});
+        const std::int64_t from = array.given.empty() ? steps.start : FirstToLabel(steps);
+        const auto skipped = std::ssize(*cells->second) / steps.count() * (from - steps.start);
+        transaction.writes.push_back(
+            {id, array.BoxOf({from, steps.stop}), cells->second->subspan(skipped)});
       }
     }
     if (!array.has_steps()) {
@@ -454,6 +502,8 @@ class AppendPlanner {
   const NewSteps& new_;
   const bool is_part_;
   const SeriesArray* coordinate_ = nullptr;
+  const SeriesArray* dates_ = nullptr;  // The best of the other times.
+  std::int64_t expired_ = 0;
   std::int64_t length_ = kMaxExtent;
   std::int64_t next_ = 0;  // The first of the withdrawn steps at the end, or else the end.
 };
@@ -484,35 +534,19 @@ Status TakesOtherArrays(const std::string& dim) {
                dim);
 }
 
-}  // namespace
-
-Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,
-                                 Transaction& transaction) const {
-  const std::vector<GroupSteps> runs = Runs();
-  if (runs.size() <= 1) return AppendToRun(cluster, steps, transaction);
-  std::optional<Range> first;
-  auto rest = steps.cells;
-  for (const GroupSteps& run : runs) {
-    NewSteps own{steps.count, {}, steps.step, steps.publish, steps.repeat_labels};
-    for (const ArrayInfo& array : run.arrays()) own.cells.insert(rest.extract(array.id));
-    UPWELL_LET(added, run.AppendToRun(cluster, own, transaction));
-    first = first.value_or(added);
-  }
-  if (!first || !rest.empty()) return TakesOtherArrays(dim_);
-  return *first;
-}
-
-Result<Range> GroupSteps::AppendToRun(const Cluster& cluster, const NewSteps& steps,
-                                      Transaction& transaction) const {
+Result<std::unique_ptr<AppendPlanner>> MakePlanner(
+    const GroupSteps& run, const std::string& dim, const std::vector<ArrayInfo>& ordered,
+    const std::vector<ArrayInfo>& others, const Publication& publication, bool has_reference,
+    const Cluster& cluster, const NewSteps& steps, const Transaction& transaction) {
   std::vector<SeriesArray> arrays;
   std::vector<std::string> lacking;
   std::size_t given = 0;
-  const std::set<std::string> other_times = OtherTimes(this->arrays(), dim_);
-  for (const auto* infos : {&ordered_, &others_}) {
+  const std::set<std::string> other_times = OtherTimes(run.arrays(), dim);
+  for (const auto* infos : {&ordered, &others}) {
     for (const ArrayInfo& info : *infos) {
-      SeriesArray& array = arrays.emplace_back(info, dim_, transaction);
-      array.decides = publication_->Decides(info.id);
-      array.follows = publication_->Follows(info.id);
+      SeriesArray& array = arrays.emplace_back(info, dim, transaction);
+      array.decides = publication.Decides(info.id);
+      array.follows = publication.Follows(info.id);
       const auto cells = steps.cells.find(info.id);
       if (cells == steps.cells.end()) {
         if (!array.follows) lacking.push_back(info.spec.name);
@@ -527,15 +561,15 @@ Result<Range> GroupSteps::AppendToRun(const Cluster& cluster, const NewSteps& st
                      info.spec.name, count, cells->second->size());
       }
       array.is_other_time = other_times.contains(info.spec.name);
-      if (!IsCoordinate(info.spec, dim_) && !array.is_other_time) continue;
+      if (!IsCoordinate(info.spec, dim) && !array.is_other_time) continue;
       array.given = ParseLabels(info, *cells->second);
     }
   }
   if (arrays.empty() || given != steps.cells.size() || steps.count < 0)
-    return TakesOtherArrays(dim_);
+    return TakesOtherArrays(dim);
   if (!steps.step && steps.publish && !lacking.empty()) {
     return Error(Code::kInvalidArgument,
-                 "an append along '{}' needs exactly the arrays that have it, and lacks '{}'", dim_,
+                 "an append along '{}' needs exactly the arrays that have it, and lacks '{}'", dim,
                  fmt::join(lacking, "', '"));
   }
   UPWELL_TRY(ReadStoredLabels(cluster, steps, transaction, arrays));
@@ -543,8 +577,48 @@ Result<Range> GroupSteps::AppendToRun(const Cluster& cluster, const NewSteps& st
     return std::ranges::count(array.info->spec.name, '/');
   });
   const bool is_part =
-      reference_.empty() && arrays.front().info->spec.name.find('/') != std::string::npos;
-  return AppendPlanner(std::move(arrays), steps, is_part).Plan(transaction);
+      !has_reference && arrays.front().info->spec.name.find('/') != std::string::npos;
+  return std::make_unique<AppendPlanner>(std::move(arrays), steps, is_part);
+}
+
+}  // namespace
+
+Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,
+                                 Transaction& transaction) const {
+  const std::vector<GroupSteps> runs = Runs();
+  if (runs.size() <= 1) return AppendToRun(cluster, steps, transaction);
+  std::deque<NewSteps> shares;
+  std::vector<std::unique_ptr<AppendPlanner>> planners;
+  auto rest = steps.cells;
+  for (const GroupSteps& run : runs) {
+    shares.push_back({steps.count, {}, steps.step, steps.publish, steps.repeat_labels});
+    NewSteps& own = shares.back();
+    for (const ArrayInfo& array : run.arrays()) own.cells.insert(rest.extract(array.id));
+    UPWELL_LET(planner, MakePlanner(run, dim_, run.ordered_, run.others_, *run.publication_,
+                                    !run.reference_.empty(), cluster, own, transaction));
+    planners.push_back(std::move(planner));
+  }
+  if (!rest.empty()) return TakesOtherArrays(dim_);
+  // Runs that are in step stay so, whichever of them has to pass over expired steps.
+  std::map<std::int64_t, std::int64_t> starts;
+  for (const auto& planner : planners) {
+    const std::int64_t wanted = planner->Wanted();
+    starts[wanted] = std::max(starts[wanted], planner->PastExpired(wanted));
+  }
+  std::vector<Range> added;
+  for (const auto& planner : planners) {
+    const std::int64_t start = steps.step.value_or(starts.at(planner->Wanted()));
+    UPWELL_LET(range, planner->Plan(planner->FirstUsable(start), transaction));
+    added.push_back(range);
+  }
+  return added.front();
+}
+
+Result<Range> GroupSteps::AppendToRun(const Cluster& cluster, const NewSteps& steps,
+                                      Transaction& transaction) const {
+  UPWELL_LET(planner, MakePlanner(*this, dim_, ordered_, others_, *publication_,
+                                  !reference_.empty(), cluster, steps, transaction));
+  return planner->Plan(planner->FirstUsable(planner->Wanted()), transaction);
 }
 
 }  // namespace upwell
