@@ -70,3 +70,20 @@ The models that fixed the bugs of 0.5.0 left these suspicions, mostly from readi
 - No tester has tried the new rules of the notaries or of old disks. The checker of etcd's succession was not run again after the heirs' rule.
 - The committer cannot see a notary that only clients fail to reach, or one that is deaf while the committer serves no reads.
 - Two commits within one reduction, of which the second puts the first's attributes back, would pass unseen.
+
+## Restarts under a window
+
+- A rerun that starts over one interval before the expired period has its times out of order, and a counter's labels can repeat among withdrawn steps.
+- Two rounds of fixes in `src/api/append.cpp` each left or caused a bug. Placing an append among expired steps wants one simpler rule.
+
+## The testers' scripts for 0.5.0
+
+At `50447b41`, 121 of their 130 scripts passed. One failed: the writes of many chunks. The other eight stopped with an error of their own, and so showed nothing.
+
+| Scripts | Why they stop | What was run in their place |
+| --- | --- | --- |
+| `snapshot_of_one_machine…`, `stand_in_with_an_old_disk…` | They reach their time limit. The first waits for a write that is acknowledged with no pulse. | Copies that cut the power at once pass. The second's set-up failed in 5 of 9 runs. |
+| `paused_notaries_declared_dead…` | It waits for `status` to advise `--dead`. | A copy that does not wait passes. |
+| `damaged_leader_of_etcd…` | It asserts that the damaged member still leads. | It passed in an earlier run. |
+| `ensemble_of_the_old_release…`, `time_before_the_upgrade…`, `rename_ends_an_own_retain…` | They wait for level 5. | Copies that wait for level 6 pass. |
+| `two_mpich_launches…` | MPICH was not installed. | Only the project's tests of that kind. |
