@@ -23,7 +23,7 @@ A model that wrote none of the changes read those to existing tests, from `f0f97
 | `LostCells`, `FullArchive`, `Backups`, `test_source_guards.py`, `test_restored_clients.py` | History is on, or checks were added. | Stricter. |
 
 Three were mended after this reading, with no second reader. `BulkLoad…TwoSecondsAway` has its first workload and limit again, and passes. `Freshness…` allows one barrier for each read.
-`PanelOfLevel5` has a story of an operator's word.
+`PanelOfLevel5` has a story of an operator's word. The fuzzer of datagrams still expected a majority, and now expects every seat.
 
 ## Still loosened from before
 

@@ -35,10 +35,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const bool sealed = next.seal % 2 == 0;
     if (sealed) next.Seal(key);
     UPWELL_CHECK(next.IsSealed(key) == sealed);
-    if (sealed && next.nonce == 0 && unheard.size() > 1 && unheard.erase(next.token) > 0)
+    if (sealed && next.nonce == 0 && unheard.erase(next.token) > 0)
       highest = std::max(highest, next.mark);
     inquiry.Hear(next, {});
-    UPWELL_CHECK(inquiry.done() == (unheard.size() == 1) && inquiry.testimony().mark == highest);
+    UPWELL_CHECK(inquiry.done() == unheard.empty() && inquiry.testimony().mark == highest);
   }
   return 0;
 }
