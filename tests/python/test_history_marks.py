@@ -2,6 +2,8 @@
 
 import os
 import subprocess
+import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -30,7 +32,7 @@ def test_a_restored_member_stays_kept_when_reverted_into_another_group(tmp_path,
 
         def command(*words):
             env = os.environ | {"UPWELL_CLUSTER": cluster.address}
-            subprocess.run(["upwell", *words], env=env, check=True)
+            subprocess.run([Path(sys.executable).with_name("upwell"), *words], env=env, check=True)
 
         for member in ("m0", "m1"):
             run = cluster.create_group(f"ensemble/{member}")
