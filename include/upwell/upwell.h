@@ -34,8 +34,8 @@ struct ConnectOptions {
   std::function<bool()> interrupted;
   // Asking for more than the credentials were granted gives what they were granted.
   Priority priority = Priority::kNormal;
-  // Nothing is fetched ahead, for guesses or streams, while the process holds this much. Zero turns
-  // read-ahead off.
+  // Nothing is fetched ahead, for guesses or streams, while the process holds this much. It may
+  // keep a quarter as much again of the cells that it has read. Zero turns both off.
   std::int64_t read_ahead_bytes = std::int64_t{1} << 30;
   // Shown in place of the credentials' own token, by a service that acts for its callers.
   std::optional<std::string> token;
