@@ -10,12 +10,14 @@ namespace {
 // A reader whose pace is not known is expected back within this time, and any other may be this
 // late.
 constexpr Duration kUsualAbsence = 1650ms;
-constexpr Duration kBatchTime = 960ms;
+const Duration kBatchTime = (getenv("BTIME") ? atoi(getenv("BTIME")) : 960) * 1ms;
 // What a core takes to fetch a byte, and about a hundredth of what a slow network does.
 constexpr Duration kTimePerByte = 1ns;
 constexpr Duration kShortestLookPeriod = 2ms;
 
 }  // namespace
+
+const std::int64_t kRoundCostBytes = (getenv("BATCH") ? atoi(getenv("BATCH")) : 1) * 512 * kKiB;
 
 void ReadSchedule::BeginRead(MonotonicTime now) {
   if (reads_++ > 0) {
@@ -42,7 +44,7 @@ std::int64_t ReadSchedule::ReadsInBurst() const {
 }
 
 bool ReadSchedule::IsHurried(std::int64_t bytes) const {
-  return pace().known() && pace().interval < (bytes + kRoundCostBytes) * kTimePerByte;
+  return pace().known() && pace().interval < (bytes + 512 * kKiB) * kTimePerByte;
 }
 
 MonotonicTime ReadSchedule::NeededAt(std::size_t place) const {

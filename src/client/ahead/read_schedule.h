@@ -10,7 +10,7 @@
 namespace upwell {
 
 // A round of messages costs the two sides about as much as moving this many bytes does.
-inline constexpr std::int64_t kRoundCostBytes = 512 * kKiB;
+extern const std::int64_t kRoundCostBytes;
 
 // Every time follows from the reader's pace and its fetches. A `place`
 // counts the reads before the one that is meant. Reads no clock. Not thread-safe.

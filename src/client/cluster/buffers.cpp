@@ -67,7 +67,7 @@ void KeepSpare(std::size_t kind, std::byte* buffer) {
 // Large buffers get huge pages, as NumPy's do. Without them, reading large slices ahead took longer
 // than reading them on demand.
 std::byte* AllocatePages(std::size_t size) {
-  const bool huge = size >= 2 * kHugePageBytes;
+  const bool huge = size >= (getenv("HUGE") ? 1 : 2) * kHugePageBytes;
   void* buffer = nullptr;  // conda-forge's jemalloc lacks `aligned_alloc`.
   if (posix_memalign(&buffer, huge ? kHugePageBytes : kPageBytes, size) != 0) return nullptr;
   if (huge) madvise(buffer, size, MADV_HUGEPAGE);
