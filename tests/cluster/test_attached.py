@@ -363,15 +363,11 @@ def test_a_large_source_gets_checksums_that_last(make_cluster, folder, kind, how
         subprocess.run(change, shell=True, cwd=folder, check=True)
         db.evict("disk")
         assert db["d/v"][:4, 5, 5].tolist() == [1, 2, 3, 4], change
+        assert not losses(cluster), change
     turn_twos_into_nines(file)
     db.evict("disk")
-    try:
-        cells = db["d/v"][1]
-    except upwell.DataLoss as error:
-        assert "has changed" in str(error)
-    else:  # The scrub has noticed first, so the cache has kept its copy, which is the last.
-        assert (cells == 2).all()
-        assert any(loss["cause"] == "source" for loss in losses(cluster))
+    with pytest.raises(upwell.DataLoss, match="has changed"):
+        db["d/v"][1]
 
 
 def test_the_checksums_of_an_undone_append_do_not_judge_the_next(make_cluster, folder, tmp_path):
