@@ -6,7 +6,8 @@ Run `python -m driver.spread preload` on every client machine, each with its own
 
 The first --rank-parts machines run the ranks, and the others the jobs. Machine 0 publishes each
 step once all ranks have written it, so the others need its address as --barrier. UPWELL_CLUSTER
-names the cluster.
+names the cluster. To see where the time went, run driver.sample on every machine meanwhile, and
+then driver.phases.
 """
 
 import argparse
@@ -30,13 +31,12 @@ from support.values import LAND, Box, count_wrong, values
 
 import upwell
 from driver.clients import Call, box_of
-from driver.figures import read_figures, report, whole_steps
+from driver.figures import report, whole_steps
 
 FORK = multiprocessing.get_context("fork")
 BARRIER_PORT = 7399
 LEAD_S = 1.5  # A job's process starts and connects this long before its first read.
 GRACE_S = 40  # How long after its planned end a run is stopped.
-WINDOW_S = 5  # Of each row of the timeline.
 
 
 class Run:
@@ -134,11 +134,11 @@ class Client:
             self.note(index, call)
 
 
-def publish_steps(run: Run) -> None:
+def publish_steps(run: Run, count: int) -> None:
     """Stands in for the model's MPI barrier. Each machine of ranks reports each step once."""
     array, reports = run.open(), collections.Counter[int]()
     with socket.create_server(("", BARRIER_PORT), backlog=256) as server:
-        while True:
+        for _ in range(count * run.args.rank_parts):
             with server.accept()[0] as peer:
                 step = int(peer.makefile().readline())
             reports[step] += 1
@@ -163,10 +163,11 @@ def replay(run: Run, clients: list[Json]) -> None:
     mine = mine[args.part - first :: parts - first]
     clients.clear()  # Every fork would keep them.
     left = {step: FORK.Value("i", count) for step, count in run.writes_of(mine).items()}
-    if args.part == 0:
-        FORK.Process(target=publish_steps, args=(run,), daemon=True).start()
+    running = []
+    if args.part == 0:  # It must outlast this machine's ranks, since others may be slower.
+        running.append(FORK.Process(target=publish_steps, args=(run, len(left))))
+        running[-1].start()
     with tempfile.TemporaryDirectory() as folder:
-        running = []
         for index, client in enumerate(sorted(mine, key=lambda c: c["start_ms"])):
             if client["start_ms"]:
                 run.sleep_until(client["start_ms"] / 1000 - LEAD_S)
@@ -191,16 +192,10 @@ def add_up(run: Run, clients: list[Json]) -> None:
     lines = (line for path in run.args.calls for line in path.read_text().splitlines())
     calls, warmup_s = [Call(**json.loads(line)) for line in lines], run.header["warmup_ms"] / 1000
     planned = sum("await_step" not in op for client in clients for op in client["ops"])
-    steps, windows = whole_steps(calls, run.writes_of(clients)), collections.defaultdict(list)
-    for call in calls:
-        if call.step is None and call.begin >= warmup_s:
-            windows[int(call.begin // WINDOW_S) * WINDOW_S].append(call)
+    steps = whole_steps(calls, run.writes_of(clients))
     figures = {
         "stopped": len(calls) < planned,
         **report(calls, steps, warmup_s),
-        "stall_share_from": {
-            s: read_figures(windows[s], 0)["stall_share"] for s in sorted(windows)
-        },
         "step_ms_at": {begin: round(1000 * (end - begin)) for begin, end in sorted(steps.values())},
     }
     print(json.dumps(figures))

@@ -3,9 +3,9 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/check.h"
+#include "base/page_pool.h"
 
 // See xxh3.c.
 extern "C" decltype(XXH3_64bits_withSeed) xxh3_avx2, xxh3_avx512f;
@@ -13,31 +13,19 @@ extern "C" decltype(XXH3_64bits_withSeed) xxh3_avx2, xxh3_avx512f;
 namespace upwell {
 namespace {
 
-constexpr std::size_t kLeastPagedBytes = 64 << 10;
+static_assert(PagePool::kPageBytes % Bytes::kDirectIoAlignment == 0);
+
+Bytes MustAllocate(std::size_t size, BufferStart start) {
+  std::shared_ptr<std::byte> storage = TryAllocate(size, start);
+  UPWELL_CHECK(storage != nullptr, "cannot allocate {} bytes", size);
+  return Bytes::Adopt(std::move(storage), size);
+}
 
 }  // namespace
 
-Bytes Bytes::Allocate(std::size_t size) {
-  // jemalloc would start it at a random offset, and so spread it over one more page.
-  if (size >= kLeastPagedBytes && size % kDirectIoAlignment == 0) return AllocateAligned(size);
-  Bytes bytes;
-  bytes.data_ = static_cast<std::byte*>(std::malloc(std::max<std::size_t>(size, 1)));
-  UPWELL_CHECK(bytes.data_ != nullptr, "cannot allocate {} bytes", size);
-  bytes.owner_ = std::shared_ptr<void>(bytes.data_, std::free);
-  bytes.size_ = size;
-  return bytes;
-}
+Bytes Bytes::Allocate(std::size_t size) { return MustAllocate(size, BufferStart::kAnywhere); }
 
-Bytes Bytes::AllocateAligned(std::size_t size) {
-  void* storage = nullptr;
-  UPWELL_CHECK(posix_memalign(&storage, kDirectIoAlignment, std::max<std::size_t>(size, 1)) == 0,
-               "cannot allocate {} bytes", size);
-  Bytes bytes;
-  bytes.owner_ = std::shared_ptr<void>(storage, std::free);
-  bytes.data_ = static_cast<std::byte*>(storage);
-  bytes.size_ = size;
-  return bytes;
-}
+Bytes Bytes::AllocateAligned(std::size_t size) { return MustAllocate(size, BufferStart::kOnPage); }
 
 Bytes Bytes::Adopt(std::shared_ptr<std::byte> storage, std::size_t size) {
   Bytes bytes;

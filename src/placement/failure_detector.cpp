@@ -21,6 +21,10 @@ constexpr int kSlowDiskTimeouts = 2;
 // Idle peers have no lag, so they say nothing of what a load does to a disk. Every write goes to
 // two nodes, so load shows in at least one more. Such disks get this many timeouts.
 constexpr int kSlowDiskTimeoutsInCompany = 10;
+// So is one whose syncs take half a timeout, and this many times as long as most do, for this many
+// timeouts on end.
+constexpr int kSlowSyncFactor = 8;
+constexpr int kSlowSyncTimeouts = 4;
 // A member lacks the archive once its trials have failed, and another's have passed, for this many
 // timeouts and for this many times as long as the other's take.
 constexpr int kArchivePatience = 4;
@@ -39,7 +43,11 @@ std::set<MemberId> Seated(const LogState& state) {
 void FailureDetector::Heard(const pb::HeartbeatRequest& heartbeat, MonotonicTime now) {
   const MemberId member{heartbeat.member()};
   Record& record = records_[member];
-  if (record.ever_heard) adaptive_.NoteDelayOf(member, now - record.last_heard, now);
+  if (record.ever_heard) {
+    const MonotonicTime spoken_for =
+        std::max(record.last_heard, record.last_heartbeat + Duration(heartbeat.relayed_for_ns()));
+    adaptive_.NoteDelayOf(member, now - spoken_for - timeout_ / kHeartbeatsPerTimeout, now);
+  }
   record = {now, true, heartbeat};
   if (Duration(heartbeat.disk_lag_ns()) > timeout_ / 2) lagged_at_[member] = now;
 }
@@ -60,8 +68,41 @@ bool FailureDetector::DiskIsBad(const Record& record, MonotonicTime now) const {
   const bool in_company = lagged_at_.size() > 1 && !Sabotaged("blame-loaded-disk");
   const int timeouts = in_company ? kSlowDiskTimeoutsInCompany : kSlowDiskTimeouts;
   const bool most_lag = in_company && 2 * lagged_at_.size() > records_.size();
-  return record.vitals.disk_failed() ||
+  return record.vitals.disk_failed() || slow_disks_.contains(MemberId{record.vitals.member()}) ||
          (!most_lag && Duration(record.vitals.disk_lag_ns()) > timeouts * adaptive_.Timeout(now));
+}
+
+// Every node syncs its bookmark whether or not it is written to, so idle ones can be compared too.
+void FailureDetector::CompareDisks(const LogState& state, const Evidence& evidence,
+                                   MonotonicTime now) {
+  slow_disks_.clear();
+  std::vector<Duration> syncs;
+  for (const auto& [id, record] : records_) {
+    if (record.vitals.disk_sync_ns() > 0) syncs.emplace_back(record.vitals.disk_sync_ns());
+  }
+  std::ranges::sort(syncs);
+  usual_sync_ = syncs.empty() ? 0ns : syncs[(syncs.size() - 1) / 2];
+  const Duration limit = std::max(timeout_ / 2, kSlowSyncFactor * usual_sync_);
+  // Every write goes to two nodes, so a load shows in at least two.
+  const bool in_company = syncs.size() > 1 && syncs[syncs.size() - 2] > limit;
+  for (const auto& [id, record] : records_) {
+    const NodeId node = state.members.at(id).node;
+    if (!evidence.IsHeard(node)) continue;
+    const Duration sync(record.vitals.disk_sync_ns());
+    if (sync <= limit || (in_company && evidence.WorksMost(node))) {
+      slow_since_.erase(node);
+      continue;
+    }
+    // When a load on all disks ends, the last sync of one outlasts those of the others.
+    const MonotonicTime since = slow_since_.try_emplace(node, now).first->second;
+    if (now - since >= std::max(kSlowSyncTimeouts * timeout_, 2 * sync)) slow_disks_.insert(id);
+  }
+}
+
+std::string FailureDetector::DescribeSlowDisk(MemberId member) const {
+  if (!slow_disks_.contains(member)) return "";
+  return fmt::format("its disk takes {} ms to sync, and most take {} ms",
+                     Duration(records_.at(member).vitals.disk_sync_ns()) / 1ms, usual_sync_ / 1ms);
 }
 
 bool FailureDetector::FailsTrials(const Record& record) const {
@@ -146,6 +187,7 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
 
   CompareTrials(state, now);
   const Evidence evidence = Gather(state, now);
+  CompareDisks(state, evidence, now);
   calls_fail_since_ = CallsFail(state, evidence) ? std::min(calls_fail_since_, now) : kNever;
   const bool has_observers = records_.size() > 2;
   std::map<MemberId, std::string> expel;
@@ -155,7 +197,10 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
     const bool in_doubt = has_observers && !Sabotaged("expel-unobserved") &&
                           evidence.Count(node, pb::Sighting::SILENT, state.committer) == 0;
     const Duration wait = adaptive_.Timeout(now) * (in_doubt ? kPatienceInDoubt : 1);
-    const Duration silence = now - record.last_heard;
+    // It may have failed together with the last committer, and its observers have kept count.
+    const bool is_unheard = !record.ever_heard && record.last_heard == record.last_heartbeat;
+    const Duration silence =
+        std::max(now - record.last_heard, is_unheard ? evidence.SilentFor(node) : 0ns);
     if (evidence.Count(node, pb::Sighting::CRASHED) >= kObserversToAgree) {
       expel[id] = "its process has ended";
     } else if (silence > std::max(least_wait, wait)) {
@@ -171,10 +216,9 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
       // Without two others to take its place, it is better kept for reads.
       const std::set<NodeId> usable = Usable(state, now);
       if (!CanTakeWrites(state, usable) || usable.contains(node)) continue;
-      expel[id] =
-          record.vitals.disk_failed()
-              ? "its disk has failed"
-              : fmt::format("its disk lags by {} ms", Duration(record.vitals.disk_lag_ns()) / 1ms);
+      expel[id] = record.vitals.disk_failed() ? "its disk has failed" : DescribeSlowDisk(id);
+      if (expel[id].empty())
+        expel[id] = fmt::format("its disk lags by {} ms", record.vitals.disk_lag_ns() / 1'000'000);
     }
   }
   return expel;
@@ -183,7 +227,8 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
 std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime now) const {
   const auto unheard = [](const auto& record) { return !record.second.ever_heard; };
   // Listing them takes milliseconds in a large cluster, and matters only for those.
-  const auto seated = std::ranges::any_of(records_, unheard) ? Seated(state) : std::set<MemberId>();
+  const bool matters = std::ranges::any_of(records_, unheard) || !slow_since_.empty();
+  const auto seated = matters ? Seated(state) : std::set<MemberId>();
   std::set<NodeId> usable;
   std::multimap<MonotonicTime, NodeId> shunned;
   bool awaited = false;  // Someone better may soon be heard from.
@@ -199,7 +244,8 @@ std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime no
     const auto until = shunned_until_.find(node);
     if (until != shunned_until_.end() && now < until->second) {
       shunned.emplace(until->second, node);
-    } else if (record.vitals.on_trial() && !Sabotaged("trust-returning-node")) {
+    } else if ((record.vitals.on_trial() && !Sabotaged("trust-returning-node")) ||
+               (slow_since_.contains(node) && !seated.contains(id))) {
       shunned.emplace(now, node);
     } else {
       usable.insert(node);
@@ -221,7 +267,8 @@ std::optional<MemberId> FailureDetector::Successor(const LogState& state, Monoto
   // The newest, since a rolling restart is done with it.
   for (const auto& [id, record] : records_ | std::views::reverse) {
     if (record.ever_heard && now - record.last_heard <= timeout_ / 4 && id != state.committer &&
-        !Leaves(state, id) && !record.vitals.on_trial() && !LacksArchive(id))
+        !Leaves(state, id) && !record.vitals.on_trial() && !LacksArchive(id) &&
+        !slow_disks_.contains(id))
       return id;
   }
   return std::nullopt;

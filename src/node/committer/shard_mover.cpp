@@ -1,5 +1,6 @@
 #include "node/committer/shard_mover.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "node/committer/old_leases.h"
@@ -25,6 +26,20 @@ pb::Record HomesRecord(const LogState& state, const std::set<NodeId>& nodes, std
   pb::Record record;
   *record.mutable_homes() = PlanHomes(state, nodes, copies);
   return record;
+}
+
+void LogMoves(const LogState& state, const std::vector<pb::Move>& moves, pb::Role role,
+              std::string_view direction) {
+  std::set<std::uint32_t> nodes;
+  std::size_t count = 0;
+  for (const pb::Move& move : moves) {
+    if (move.role() != role) continue;
+    nodes.insert(Raw(state.members.at(MemberId{move.member()}).node));
+    ++count;
+  }
+  if (count > 0)
+    spdlog::info("moving {} copies of shards {} nodes [{}]", count, direction,
+                 fmt::join(nodes, ", "));
 }
 
 Status CheckCopies(const LogState& state, const std::set<NodeId>& usable, std::size_t copies) {
@@ -72,6 +87,8 @@ void ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat, pb::Heartbea
   if (std::ranges::count(heartbeat.sightings(), pb::Sighting::CRASHED, &pb::Sighting::finding) > 0)
     crash_reported_.NotifyAll();
   reply.set_delay_ns(adaptive_.Delay(Now()).count());
+  reply.set_log_delay_ns(adaptive_.LogDelay(Now()).count());
+  reply.set_slow_disk(detector_->DescribeSlowDisk(MemberId{heartbeat.member()}));
   reply.set_try_archive(detector_->IsWitness(MemberId{heartbeat.member()}));
   if (reply.try_archive()) reply.set_trial_bytes(detector_->trial_bytes());
   reply.set_lacks_archive(detector_->LacksArchive(MemberId{heartbeat.member()}));
@@ -82,10 +99,11 @@ void ShardMover::OnVouched(MemberId member) {
 }
 
 Task<> ShardMover::Run() {
-  for (std::int64_t expulsions_seen = 0;;) {
+  for (std::pair<std::int64_t, std::size_t> seen;;) {
     while (!log_.IsCommitter()) co_await log_.NextBatch();
     // Writes wait for the stand-ins of a member that has just been expelled.
-    if (std::exchange(expulsions_seen, expulsions_) == expulsions_ && detector_)
+    const std::pair members(expulsions_, log_.state().members.size());
+    if (std::exchange(seen, members) == members && detector_)
       co_await crash_reported_.Wait(options_.NextTick(Now(), kTicksPerTimeout));
     if (!log_.IsCommitter()) continue;
     if (!detector_) {
@@ -136,9 +154,10 @@ std::vector<pb::Record> ShardMover::Plan() {
   if (auto homes = turned_homes_ ? std::nullopt : PlanNewHomes(usable_)) {
     return {*std::move(homes)};
   }
-  for (pb::Move& move : PaceJoins(PlanMoves(state, usable_))) {
-    *records.emplace_back().mutable_move() = std::move(move);
-  }
+  std::vector<pb::Move> moves = PaceJoins(PlanMoves(state, usable_));
+  LogMoves(state, moves, pb::ROLE_JOINING, "to");
+  LogMoves(state, moves, pb::ROLE_LEAVING, "off");
+  for (pb::Move& move : moves) *records.emplace_back().mutable_move() = std::move(move);
   return records;
 }
 

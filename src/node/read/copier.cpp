@@ -16,7 +16,17 @@ constexpr int kMemberWaitsPerTimeout = 4;
 
 }  // namespace
 
-Task<Result<bool>> Copier::Bring(const ReadPlan& plan, bool crowded) {
+Task<Result<bool>> Copier::Bring(const ReadPlan& plan, const pb::ReadRequest& request) {
+  const auto needs_load = [&](const Cut& cut) {
+    return !log_.Owns(plan.layout->ShardOf(cut.chunk)) &&
+           images_.Peek(*plan.layout, cut.chunk, plan.moment.at) == nullptr;
+  };
+  // Without advice, the reader has come only because the owner was late, which loads them too.
+  // It is overdue if that owner seems stuck, and then any disk that moves is better.
+  const bool declines = request.overdue() ? tiers_.disk_scheduler().stalls() : IsBusy();
+  if (request.spreads().empty() && declines && std::ranges::any_of(plan.selected.cuts, needs_load))
+    co_return Error(Code::kWrongNode, "this node is busy too");
+  const bool crowded = std::ranges::any_of(request.spreads(), &pb::Spread::crowded);
   std::vector<ChunkKey> lacking;
   for (const Cut& cut : plan.selected.cuts) {
     UPWELL_CO_LET(lacks, Lacks(*plan.layout, cut.chunk, plan.moment.at));
@@ -29,6 +39,11 @@ Task<Result<bool>> Copier::Bring(const ReadPlan& plan, bool crowded) {
     return FetchOnce(plan.layout, lacking[i], plan.moment.at, crowded);
   }));
   co_return !lacking.empty();
+}
+
+bool Copier::IsBusy() const {
+  const LoadScheduler& disk = tiers_.disk_scheduler();
+  return disk.stalls() || disk.outlook(Rank::kNormal).busy > kMostBusyToWaste;
 }
 
 Result<bool> Copier::Lacks(const Layout& layout, const ChunkKey& chunk, Version at) {
@@ -143,7 +158,9 @@ Answered<CopyImageMethod> Copier::Copy(const pb::CopyImageRequest& request, cons
                           images_.Peek(*array->layout, chunk, moment.at) == nullptr &&
                           !co_await images_.IsNear(array->layout, chunk));
   if (answer.message.cold()) co_return answer;
+  Semaphore::Permit turn = co_await images_.AwaitDisk(array->layout, chunk, moment);
   UPWELL_CO_LET(loaded, co_await service_.Load(array->layout, chunk, moment));
+  turn = {};
   answer.keep = std::make_shared<Semaphore::Permit>(
       co_await tiers_.memory().Reserve(MemoryUse::kPeers, array->layout->chunk_bytes()));
   answer.message.set_version(Raw(loaded.image.version));

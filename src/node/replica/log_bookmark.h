@@ -56,6 +56,10 @@ class LogBookmark {
   };
   const Found& found() const { return found_; }
 
+  // Every node syncs its bookmark all the time, so this compares their disks. It is the last sync
+  // or the one under way, whichever is longer, and zero if there has been none lately.
+  Duration LatestSync() const;
+
   // Moves the bookmark along with the log. Requires that `Check` passed.
   Task<> Run();
 
@@ -128,6 +132,9 @@ class LogBookmark {
   Version pulse_{};
   Track written_;
   Track synced_;
+  MonotonicTime sync_began_ = kNever;  // Of the one under way.
+  MonotonicTime last_sync_ended_ = MonotonicTime::min();
+  Duration last_sync_{};
   std::map<MemberId, Helper> helpers_;
   Scope asking_;
 };
