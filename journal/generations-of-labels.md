@@ -10,7 +10,7 @@ Both need a limit, and testers, which were models, found a bug just past each li
 | 131,072 labels in a part, or 1,024 among many ranks | Parts that agreed were refused. |
 | A first write counted as no change | A ticket's or a waiting rank's values came under other labels. An open dataset gave them under the fill. |
 
-Three patches ([one](bug-large-labels-along-the-steps.md), [two](bug-ticket-came-under-later-labels.md), [three](bug-first-labels-were-not-compared.md)) each added a second path past a limit, and each left a case open.
+Three patches ([one](bugs/large-labels-along-the-steps.md), [two](bugs/ticket-came-under-later-labels.md), [three](bugs/first-labels-were-not-compared.md)) each added a second path past a limit, and each left a case open.
 
 ## Open datasets
 
@@ -49,10 +49,13 @@ a condition there would refuse the plain case, in which one process stores the v
 
 Coordinates that are no indexes are not compared with a part's values. The stored ones that those values bring must only stay as they are until the commit.
 
-## What is left
+## Clocks that nothing declares
 
-A plain overwrite of an undeclared clock restarts nothing, so no read hears of it, as in 0.6.0. One try had the writer report it as a new label, and the log restart the arrays beside it.
-That mended the case. But any variable of dates counts as a clock where the run has no coordinate, and `to_upwell` could then no longer overwrite such a variable with dask's blocks. A fix needs runs to declare their clocks.
+In 0.6.0 a plain overwrite of such a clock, as WRF's `Times`, restarted nothing, so no read heard of it. One try had the writer report it as a new label. But any variable of dates counts as a clock where the run has no coordinate,
+and `to_upwell` could then no longer overwrite such a variable with dask's blocks. We took that to mean that runs must declare their clocks.
+
+They need not. The log now makes the readers' guess itself, with `SeemsToBeClock`, and raises the generation and restarts the arrays beside it only once the commit has been accepted. So no part meets a new condition, and old clients are covered too.
+A writer only compares the dates, so that those which stay the same refuse no reader. The price is that the guess is fixed with level 7.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Release 0.4.0 turned leases off, because [a pause that stops a clock](bug-paused-clock-stale-read.md) could make them give old cells.
+Release 0.4.0 turned leases off, because [a pause that stops a clock](bugs/paused-clock-stale-read.md) could make them give old cells.
 Every read then went through a node, a relay and the committer to a synced write in etcd. The main job stalled 2.9% of its time, where
 0.3.0 had stalled 0.094% and the peer 1.3%.
 
@@ -22,7 +22,7 @@ used for three other things.
 | Both, with one mark for each array, and an overwrite every 5 s | 0.32% | One slow sync held every reader. |
 | Both, with marks for ranges of steps | 0.048 to 0.12% | Built. |
 
-[The protocol](../docs/protocol.md#notaries) has the rules. The last commit with leases is afef63f0.
+[The protocol](../docs/internals/protocol.md#notaries) has the rules. The last commit with leases is afef63f0.
 
 ## Where the build differs from the design
 

@@ -17,6 +17,7 @@
 #include "log/datasets/step_rules.h"
 #include "log/datasets/windows.h"
 #include "log/records/declarations.h"
+#include "log/state/breadth.h"
 #include "log/state/catalog_rules.h"
 #include "log/state/rounding_rules.h"
 #include "recovery/backup.h"
@@ -63,15 +64,15 @@ Transaction StepStatesOf(const ArrayEntry& array, const ArrayEntry& copy) {
   const std::int64_t length = array.spec.shape[array.layout->order_dim];
   Transaction marks;
   // A step that was written with nothing but fill had no cells to copy. These count all as written.
-  if (!copy.steps.unwritten.runs().empty()) {
+  if (!copy.steps.unwritten.empty() ||
+      (SettledSteps(copy) < length && SettledSteps(array) >= length)) {
     marks.edits = {edit::Publish{id, 0, length}, edit::Unpublish{id, 0, /*keep_cells=*/true},
                    edit::Take{id, 0, length}};
   }
   for (const Range& run : array.steps.unwritten.Ranges())
     marks.edits.emplace_back(edit::Take{id, run.start, run.stop, /*emptied=*/true});
   if (const RangeSet withdrawn = WithdrawnSteps(array); !withdrawn.runs().empty()) {
-    marks.edits.emplace_back(
-        edit::Unpublish{id, 0, /*keep_cells=*/true, array.steps.superseded.Ranges()});
+    marks.edits.emplace_back(edit::Unpublish{id, 0, /*keep_cells=*/true});
     RangeSet redated = array.steps.redated;
     redated.Intersect(withdrawn);
     // Only a change of the units marks steps as redated.
@@ -87,6 +88,10 @@ Transaction StepStatesOf(const ArrayEntry& array, const ArrayEntry& copy) {
   }
   for (const Range& run : array.published.Ranges())
     marks.edits.emplace_back(edit::Publish{id, run.start, run.count()});
+  for (const auto& [axis, rerun] : array.steps.reruns) {
+    marks.edits.emplace_back(edit::Unpublish{id, 0, /*keep_cells=*/true, rerun.superseded.Ranges(),
+                                             rerun.mixed.Ranges(), axis});
+  }
   // A window of level 4 may have dropped steps past the array's end.
   for (const Range& run : array.dropped.Ranges()) {
     if (run.start < length)

@@ -3,7 +3,6 @@
 Only each test's last check may fail as expected, so the set-ups assert nothing.
 """
 
-import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
@@ -11,17 +10,16 @@ import xarray as xr
 from test_equal_times import upsert_each
 from test_steps import add_diagnostic, new_run, opened
 
-import upwell
-
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="see the README's known issues"
 )
 
 
-def test_a_time_that_is_appended_as_a_number_is_not_taken_for_a_float32(store, name, url):
-    upsert_each(url, [("time", np.float32([28128]), {"units": "days since 1950-01-01"})])
-    store[name].append({"time": 28128 + 1 / 128, "level": 1})  # It is 00:11:15.
-    assert len(upsert_each(url, [pd.to_datetime(["2027-01-05T00:10"])])) == 3
+def test_an_exact_time_that_came_first_is_not_taken_for_a_float32(url):
+    units = {"units": "days since 1950-01-01"}
+    exact = "time", np.float64([28128 + 1 / 128]), units  # It is 00:11:15.
+    times = [exact, ("time", np.float32([28129]), units), pd.to_datetime(["2027-01-05T00:10"])]
+    assert len(upsert_each(url, times)) == 3
 
 
 def test_a_late_variable_that_was_computed_from_a_withdrawn_step_is_not_shown(store, name):
@@ -34,42 +32,12 @@ def test_a_late_variable_that_was_computed_from_a_withdrawn_step_is_not_shown(st
     assert opened(run).kelvin[3, 0] != 18 + 273
 
 
-def test_a_slow_rank_that_also_unpublishes_keeps_the_tile_of_a_quick_one(store, name):
-    run = new_run(store, name)
-    for rank in range(2):
-        run.unpublish(3)
-        run["sst"][3, rank] = 7
-    assert run["sst"][3, :2].tolist() == [7, 7]
-
-
-def test_unwritten_cells_of_a_packed_array_without_a_marker_are_missing(store, name):
-    packing = {"scale_factor": 0.01, "add_offset": 273.0}
-    store.create_group(name).create_array("sst", 2, "int16", dims="x", attrs=packing)[0] = 100
-    assert xr.open_dataset(store[name]).sst[1].isnull()
-
-
-def test_a_widened_series_keeps_netcdfs_default_fill_missing(store, name, tmp_path):
-    files = [tmp_path / f"{day}.nc" for day in range(2)]
-    for day, dtype in enumerate(["i2", "i4"]):
-        with netCDF4.Dataset(files[day], "w") as file:
-            file.createDimension("time", None)
-            file.createDimension("x", 2)
-            file.createVariable("time", "i4", "time").units = "days since 2027-01-01"
-            file["time"][0] = day
-            file.createVariable("count", dtype, ("time", "x"))[0, 0] = 1
-    upwell.import_files(files, store, name)
-    upwell.export_files(store[name], tmp_path / "out.nc")
-    with netCDF4.Dataset(tmp_path / "out.nc") as file:
-        assert file["count"][0, 1] is np.ma.masked
-
-
-def test_a_rerun_leaves_no_old_cells_in_a_variable_that_is_ordered_otherwise(store, name):
-    run = store.create_group(name, steps="time")
-    run.create_array("sst", (0, 2), "f4", dims=("time", "x"))
-    run.create_array("wind", (0, 2), "f4", dims=("time", "x"), order="x", fill_value=0)
-    run.append({"sst": [1, 1], "wind": [1, 1]})
-    run.unpublish(0)
-    run["sst"][0] = 2
-    run["wind"][0, 0] = 2
-    run.publish(0)
-    assert run["wind"][0].tolist() == [2, 0]
+@pytest.mark.parametrize("gap", ["grown", "tiles", "transaction"])
+def test_a_packing_that_is_set_later_leaves_unwritten_cells_missing(store, name, gap):
+    run, packing = store.create_group(name), {"scale_factor": 0.01, "add_offset": 280.0}
+    array = run.create_array("v", (2 if gap == "grown" else 3, 3), "i2", dims=("time", "x"))
+    with store.transaction() as change:
+        change.write(array, {"grown": np.s_[:], "tiles": np.s_[:, 0], "transaction": 0}[gap], 5)
+        change.set_attrs(array, packing)
+    run.resize(time=3)
+    assert xr.open_dataset(run, published=False).v[2, 2].isnull()

@@ -4,7 +4,9 @@
 #include "log/apply/edits.h"
 #include "log/apply/machine.h"
 #include "log/datasets/relabelling.h"
+#include "log/datasets/rerun_marks.h"
 #include "log/state/breadth.h"
+#include "log/state/catalog_rules.h"
 #include "log/state/encoding.h"
 #include "log/state/prepared.h"
 
@@ -116,12 +118,24 @@ StepSpan StepsChanged(const ArrayEntry& before, const ArrayEntry* after) {
   return steps;
 }
 
+// Trying such an edit would stop the committer for as long as applying it does.
+bool MovesLargeGroup(const pb::Change& change, const Catalog& catalog) {
+  return std::ranges::any_of(change.edits(), [&catalog](const pb::Edit& edit) {
+    return (edit.has_rename() || edit.has_remove()) &&
+           std::cmp_greater(
+               CountBelow(catalog, edit.has_rename() ? edit.rename().from() : edit.remove()),
+               kMostArrays);
+  });
+}
+
 class Finder {
  public:
   explicit Finder(const LogState& state) : state_(state) {}
 
   void AddRecord(int place, const pb::Record& record) {
-    if (ReachOf(record) == Reach::kEverything)
+    const bool is_large = MovesLargeGroup(record.change(), *state_.catalog);
+    moves_large_group_ = moves_large_group_ || is_large;
+    if (is_large || ReachOf(record) == Reach::kEverything)
       Add(place, kEveryArray, Sketch::Of(StepSpan::Whole()));
     const pb::Change& change = record.change();
     if (change.give_up()) return;
@@ -139,6 +153,7 @@ class Finder {
 
   // What an edit frees depends on the records before it, so the batch is tried on a copy.
   void AddEdits(const pb::Batch& batch) {
+    if (moves_large_group_) return;
     LogMachine trial({.known_level = Level{batch.format()}});
     trial.Restore(state_);
     std::shared_ptr<const Catalog> before = state_.catalog;
@@ -169,11 +184,14 @@ class Finder {
     const auto* array = state_.catalog->arrays.Get(ArrayId{part.array()});
     const Result<Box> box = DecodeBox(part.box());
     if (array == nullptr || !box.ok() || box->rank() != (*array)->layout->rank) return;
-    const Range& given = (*box)[(*array)->layout->order_dim];  // Nobody has checked it yet.
-    const Range steps{std::max<std::int64_t>(given.start, 0),
-                      std::max<std::int64_t>(given.stop, 0)};
+    Box known = *box;  // Nobody has checked it yet.
+    for (int dim = 0; dim < known.rank(); ++dim) {
+      known[dim] = {std::max<std::int64_t>(known[dim].start, 0),
+                    std::max<std::int64_t>(known[dim].stop, 0)};
+    }
+    const Range& steps = known[(*array)->layout->order_dim];
     edits_others_ = edits_others_ || OverwritesLabel(*state_.catalog, **array, *box) ||
-                    (*array)->steps.superseded.Touches(steps) || (*array)->dropped.Touches(steps);
+                    MeetsMarks(**array, known) || (*array)->dropped.Touches(steps);
     Sketch written = Sketch::Of(*(*array)->layout, *box);
     if (Sabotaged("note-new-cells")) Add(place, (*array)->id(), written);
     written.steps.stop = std::min(written.steps.stop, SettledSteps(**array));
@@ -193,6 +211,7 @@ class Finder {
   const LogState& state_;
   Disturbance found_;
   bool edits_others_ = false;
+  bool moves_large_group_ = false;
 };
 
 }  // namespace
