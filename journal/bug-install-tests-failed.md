@@ -9,4 +9,4 @@ or in those tests changed, the stage passes in a fresh clone.
 **Likely cause, not proved.** The disk was full. That stage makes four builds and several conda environments at once, and frees most of them when it ends. The
 used space grew by 17 GB while it ran here, with other work beside it. The machine that failed still held many built checkouts.
 
-**Fix.** None in the code. [Testing](../docs/testing.md) now says how much room the tests need.
+**Fix.** None in the code. [Testing](../docs/internals/testing.md) now says how much room the tests need.

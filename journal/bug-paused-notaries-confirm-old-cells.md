@@ -11,7 +11,7 @@ acknowledged. When they woke, they confirmed the cells from before it: 8 of 8 re
 ## The fix
 
 A read needs every seat, so a note needs only one. Words count only once the panel has faded, and `--dead` is logged as a word.
-[The protocol](../docs/protocol.md#notaries) has the rules, and `Notes::Tally::Suffices` is their one copy. The design came from a model's review. We added these:
+[The protocol](../docs/internals/protocol.md#notaries) has the rules, and `Notes::Tally::Suffices` is their one copy. The design came from a model's review. We added these:
 
 - **Old readers.** A client of 0.5.0 takes two of three, which is unsafe once a note may reach only one. The card's fields have new numbers, so it sees no panel, and asks the nodes.
   Padding the card with seats that never answer would have kept it quick, but is code only for old programs.

@@ -4,7 +4,7 @@ This is the record of measurements that led up to 0.1.0. Its commands and settin
 and direct reads have since been removed. Brinewater is the made-up forecasting group for which Upwell was
 sized. [Performance](../docs/performance.md) has the current figures.
 
-Every run checks every value. [Workloads](../docs/workloads.md) defines the figures, workloads and sizes.
+Every run checks every value. [Workloads](../docs/internals/workloads.md) defines the figures, workloads and sizes.
 A target that was not reached is marked **miss**. What was not measured is listed
 [at the end](#not-measured).
 

@@ -1,7 +1,7 @@
 # The figures of 0.2.0
 
 This file gives the figures of release 0.2.0, how they were taken, and which targets they miss.
-[Workloads](../docs/workloads.md) defines the figures and the workloads. The chief figure is the **stall share**, the part
+[Workloads](../docs/internals/workloads.md) defines the figures and the workloads. The chief figure is the **stall share**, the part
 of its time that a job spends waiting for reads.
 
 ## The main job

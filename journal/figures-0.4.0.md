@@ -1,6 +1,6 @@
 # The figures of 0.4.0
 
-This page gives the figures of release 0.4.0, how they were taken, and which targets they miss. [Workloads](../docs/workloads.md) defines the
+This page gives the figures of release 0.4.0, how they were taken, and which targets they miss. [Workloads](../docs/internals/workloads.md) defines the
 figures and the workloads. The chief figure is the **stall share**, the part of its time that a job spends waiting for reads.
 
 Unless a row says otherwise, these figures were taken with `lease = "800ms"`, which was not the default. Without leases every read waited for the log.

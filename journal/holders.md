@@ -8,7 +8,7 @@ was asked only when the owner was silent, and was then cold.
 
 ## The design
 
-[The protocol](../docs/mechanisms.md#holders) has the rules. These were the choices.
+[The protocol](../docs/internals/mechanisms.md#holders) has the rules. These were the choices.
 
 - **A helper follows the log.** In 0.2.0 it had a cache and a read path of its own, and compared versions chunk by
   chunk with the owner. Every node already keeps all unarchived commits, so a helper can list a shard as a member

@@ -89,7 +89,7 @@ saw. Of a row of equal answers, a polling reader records only the first and last
 
 Values are unique, so a read names its sources, and the state is implied by which running writes have taken effect. The
 checker keeps those few sets while it walks through time, so it decides linearizability exactly.
-[Testing](../docs/testing.md#long-fault-campaigns) has the command for a long run.
+[Testing](../docs/internals/testing.md#long-fault-campaigns) has the command for a long run.
 
 The new judges of land and of rounding are tested with planted wrong cells. Those of restarts and of kept results have not been made to
 fail. The pause of a whole machine did not catch 0.3.0 in ten tries, although that release has such a bug, so a pass there is weak evidence.

@@ -6,10 +6,10 @@ The manual already states what each fix has made true.
 
 | | Promise | In 0.6.0 | What was fixed, and what still narrows it |
 | --- | --- | --- | --- |
-| 1 | A write goes through another node | Withdrawn | A write still fails if [only a few clients cannot reach](../docs/mechanisms.md#large-and-small-writes) one of its nodes. |
+| 1 | A write goes through another node | Withdrawn | A write still fails if [only a few clients cannot reach](../docs/internals/mechanisms.md#large-and-small-writes) one of its nodes. |
 | 2 | One old disk of etcd loses no write | In part | A commit [waits for a third machine or a pulse](bug-one-old-disk-loses-a-write.md), and fails if it can get neither. So it holds under `upwell etcd`. A site's own etcd can still lose unflushed writes, if [the old disk starts beside a member that lagged](bug-sites-etcd-lost-the-newest-log.md). |
 | 3 | Two failed notaries need no operator | Holds | [One notary is enough for a note](bug-paused-notaries-confirm-old-cells.md). An operator is needed only if the whole panel fails together and most of it stays down. On two machines, two are the whole panel. |
-| 4 | A revocation or release holds at once | Narrow | A snapshot's cells that came early are still [handed over with no question](../docs/protocol.md#notaries). |
+| 4 | A revocation or release holds at once | Narrow | A snapshot's cells that came early are still [handed over with no question](../docs/internals/protocol.md#notaries). |
 | 5 | Deleting frees room | In part | A full archive [frees history](freeing-a-full-archive.md) however many writes wait, but not [an array that its recovery point has](bug-full-archive-behind-a-backlog.md). Otherwise room still comes free a day later, or with a purge. |
 | 6 | Rewriting clears a loss | In part | A lost write that was rewritten or deleted [holds up no flush](bug-history-holds-a-lost-write.md). It still [holds up a drain of its nodes](bug-drain-gave-up-a-write-in-history.md), and cells that the archive lost stay listed until a purge. |
 | 7 | A served address lasts | In part | [The public can no longer end one](bug-the-public-saw-and-cost-too-much.md) by reading ahead, but a reader with a token can. [A recovery ends all, and a full etcd refuses new steps](bug-addresses-end-for-all.md). |
@@ -29,6 +29,6 @@ The manual already states what each fix has made true.
 | 21 | Moves between tiers change no result | Narrow | After [an attached file changes](../docs/files.md#when-a-source-changes), cached chunks give the old cells, and the same read fails after eviction. |
 | 22 | Copies lie on two machines | Narrow | Virtual machines on one host still need `machine`, and `healthy` overlooks copies that share a machine during an upgrade. A third case, [containers](bug-containers-passed-for-machines.md), was found and fixed. |
 | 23 | `status` is never falsely safe | In part | It [says when one rack has most of etcd](bug-margins-that-were-not-there.md). Damage inside an object is still unknown until a read or the scrub meets it. |
-| 24 | Carry on without the cache | Narrow | A joining owner still [waits for its copy](../docs/mechanisms.md#holders) for up to 600 failure timeouts, and a stopping one for 120. |
+| 24 | Carry on without the cache | Narrow | A joining owner still [waits for its copy](../docs/internals/mechanisms.md#holders) for up to 600 failure timeouts, and a stopping one for 120. |
 | 25 | Any two failures need no operator | In part | [A lost latest pulse](bug-lost-latest-pulse.md) is stored again. It still takes three copies and five members, and [two failures amid a replacement](bug-etcd-half-replaced.md) can stop etcd. |
 | 26 | Blocks are ready before the read, at scale | Narrow | Shuffled reads must be declared, and reads through a layout are not fetched ahead. [The largest sizes](../docs/performance.md#not-measured) are still not measured. |

@@ -22,7 +22,7 @@ used for three other things.
 | Both, with one mark for each array, and an overwrite every 5 s | 0.32% | One slow sync held every reader. |
 | Both, with marks for ranges of steps | 0.048 to 0.12% | Built. |
 
-[The protocol](../docs/protocol.md#notaries) has the rules. The last commit with leases is afef63f0.
+[The protocol](../docs/internals/protocol.md#notaries) has the rules. The last commit with leases is afef63f0.
 
 ## Where the build differs from the design
 

@@ -7,7 +7,7 @@ seven times the bare limit on it, and every read from a disk paid for zstd again
 
 ## The design
 
-[The form](../docs/formats.md#the-packed-form) leaves out the land, and gives the differences between the other cells only the bits that they
+[The form](../docs/internals/formats.md#the-packed-form) leaves out the land, and gives the differences between the other cells only the bits that they
 need. A prototype had shown that for cells of 4 bytes, as one stream with a mask, written once for AVX-512 and once plainly. These things changed.
 
 - **Bundles of 256 cells unpack alone.** No index is stored, since the check that a reader needs anyway finds each bundle.

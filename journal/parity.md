@@ -6,7 +6,7 @@ Index pages, manifests and recovery points already had two copies. But one missi
 
 ## The design
 
-A set is up to 12 packs of one shard, and one object with their XOR. [The format](../docs/formats.md#parity) has the details.
+A set is up to 12 packs of one shard, and one object with their XOR. [The format](../docs/internals/formats.md#parity) has the details.
 
 - **Members are ordinary packs.** The index, its rebuild, compaction and sound reads know nothing of sets.
 - **The parity's name lists its packs.** So the collector decides from the listing that it takes anyway, and a reader finds a set with no index.

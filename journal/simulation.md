@@ -8,7 +8,7 @@ runs out behind a cut. Real processes meet few such orders an hour, and cannot r
 ## The design
 
 The node and client run unchanged on a simulated runtime, so a run of about 18 simulated seconds
-costs about 70 ms of CPU and replays from its seed. docs/testing.md describes it.
+costs about 70 ms of CPU and replays from its seed. docs/internals/testing.md describes it.
 
 Three ways to judge a run were compared by argument, and the last was built.
 
