@@ -1,4 +1,4 @@
-"""Turns replay.py's calls into the figures of docs/workloads.md."""
+"""Turns replay.py's calls into the figures of docs/internals/workloads.md."""
 
 import collections
 

@@ -1,4 +1,4 @@
-"""The reference workloads, which docs/workloads.md describes."""
+"""The reference workloads, which docs/internals/workloads.md describes."""
 
 import itertools
 import math

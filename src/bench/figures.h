@@ -1,4 +1,4 @@
-// Works out a run's figures. docs/workloads.md defines each.
+// Works out a run's figures. docs/internals/workloads.md defines each.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -1,4 +1,4 @@
-// A workload file, parsed and checked. docs/workloads.md defines the format.
+// A workload file, parsed and checked. docs/internals/workloads.md defines the format.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // Packs and unpacks one bundle of the packed form, with the widest vectors that the processor has.
-// docs/formats.md gives the bytes, which are the same on every processor.
+// docs/internals/formats.md gives the bytes, which are the same on every processor.
 #pragma once
 
 #include <array>

@@ -17,7 +17,7 @@ constexpr std::size_t WorthwhileBytes(std::size_t plain_bytes) {
 }
 
 // The form is a row of bundles that each unpack alone. A bundle leaves out its land, and gives the
-// differences between its other cells only the bits that they need. See docs/formats.md.
+// differences between its other cells only the bits that they need. See docs/internals/formats.md.
 //
 // Immutable, so any thread may use it. `whole` is the box that it holds, and `part` is a part of
 // that which is not empty.

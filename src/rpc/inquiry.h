@@ -1,4 +1,4 @@
-// One question to a panel of notaries, and what comes of it. See docs/protocol.md.
+// One question to a panel of notaries, and what comes of it. See docs/internals/protocol.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

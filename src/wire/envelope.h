@@ -1,4 +1,4 @@
-// What surrounds the body of every message. docs/wire.md gives the layout.
+// What surrounds the body of every message. docs/internals/wire.md gives the layout.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,4 @@
-// The one datagram that readers and notaries exchange. See docs/wire.md.
+// The one datagram that readers and notaries exchange. See docs/internals/wire.md.
 #pragma once
 
 #include <span>

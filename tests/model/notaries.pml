@@ -1,4 +1,4 @@
-/* The protocol of the notaries, for Spin. docs/protocol.md describes it, and test_model.py runs it.
+/* The protocol of the notaries, for Spin. docs/internals/protocol.md has it; test_model.py runs it.
  *
  * Nothing has a clock, and each action may wait for ever. That covers every pause, cut, delay and
  * loss, and a notary that falls silent. There are four nodes and an array of two steps, and a batch

@@ -12,7 +12,7 @@ from upwell._files.remote import BUCKET_SCHEME
 from upwell._session import Session
 from upwell.errors import DataLoss, NotFound
 
-# An archive, a backup or a node's directory always has one of these. See docs/formats.md.
+# An archive, a backup or a node's directory always has one of these. See docs/internals/formats.md.
 _OF_A_CLUSTER = re.compile(
     r"(^|/)((cluster|backup)/[0-9a-f]{16}[-\w]*|recovery/\d{20}(\.copy)?|journal-v1-\w+)$"
 )

@@ -31,7 +31,7 @@ struct SimulatedWaits {
   Duration longest{};
 };
 
-// As docs/workloads.md defines them, after the warm-up.
+// As docs/internals/workloads.md defines them, after the warm-up.
 struct SimulatedFigures {
   SimulatedWaits all;
   std::map<std::string, SimulatedWaits> by_kind;

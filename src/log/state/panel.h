@@ -1,4 +1,4 @@
-// The log's rules for the panel of notaries. See docs/protocol.md.
+// The log's rules for the panel of notaries. See docs/internals/protocol.md.
 #pragma once
 
 #include "log/state/state.h"

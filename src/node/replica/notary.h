@@ -23,7 +23,7 @@ using NoteMethod = PeerMethod<270, pb::NoteRequest, pb::NoteResponse>;
 // dismissed. That is less than a recovery takes, after which no note could reach it.
 Duration NotaryFadesAfter(const NodeOptions& options);
 
-// It keeps its marks only in memory, so each start draws a new token. See docs/protocol.md.
+// Its marks are only in memory, so each start draws a new token. See docs/internals/protocol.md.
 class Notary {
  public:
   Notary(const LogView& log, const NodeOptions& options, Runtime& runtime, Barriers& barriers)
