@@ -45,6 +45,7 @@ option(CMAKE_UNITY_BUILD "Compile neighbouring files together" ON)
 add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=>)
 
 include(cmake/Layers.cmake)
+include(cmake/OpenSsl.cmake)
 include(cmake/Unity.cmake)
 
 # Each layer may use only those before it.

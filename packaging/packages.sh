@@ -52,21 +52,31 @@ use_conda() {
   unset PKG_CONFIG_PATH CFLAGS CXXFLAGS CPPFLAGS
 }
 
-# unpack_debian13 DIRECTORY PURPOSE changes nothing outside that directory, and needs no root.
+# fetch_debian13 download|source PACKAGE... puts them in the current directory, checked against
+# Debian's keys. It changes nothing outside that directory, and needs no root.
+fetch_debian13() {
+  local mirror kind=deb apt
+  [[ $1 == download ]] || kind=deb-src
+  mkdir -p lists/partial
+  mirror=$(apt-get indextargets --no-release-info --format '$(REPO_URI)' 'Release: bookworm')
+  echo "$kind ${mirror%%$'\n'*} trixie main" >sources.list
+  apt=(apt-get -qq -o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=-
+    -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/lists" -o "APT::Sandbox::User=$(id -un)")
+  "${apt[@]}" update
+  "${apt[@]}" "$@"
+  rm -r lists
+}
+
+# unpack_debian13 DIRECTORY PURPOSE
 unpack_debian13() (
   packages=$(listed debian "$2")
   [[ $(cat "$1/unpacked" 2>/dev/null) != "$packages" ]] || exit 0
   say "Unpacking" $packages "from Debian 13 in $1"
-  mkdir -p "$1/lists/partial"
+  mkdir -p "$1"
   cd "$1"
-  mirror=$(apt-get indextargets --no-release-info --format '$(REPO_URI)' 'Release: bookworm')
-  echo "deb ${mirror%%$'\n'*} trixie main" >sources.list
-  apt=(apt-get -qq -o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=-
-    -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/lists" -o "APT::Sandbox::User=$(id -un)")
-  "${apt[@]}" update
-  "${apt[@]}" download $packages
+  fetch_debian13 download $packages
   for package in *.deb; do dpkg-deb -x "$package" .; done
-  rm -r lists ./*.deb
+  rm ./*.deb
   echo "$packages" >unpacked
 )
 

@@ -46,7 +46,7 @@ requirements:
     - libprotobuf
     - lz4-c
     - nlohmann_json
-    - openssl
+    - openssl >=3.5
     - pugixml
     - spdlog >=1.15
     - tomlplusplus

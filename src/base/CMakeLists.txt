@@ -1,6 +1,5 @@
 find_package(absl REQUIRED GLOBAL)
 find_package(Boost REQUIRED GLOBAL)
-find_package(OpenSSL 3 REQUIRED GLOBAL)
 find_package(spdlog REQUIRED GLOBAL)
 pkg_check_modules(fmt REQUIRED IMPORTED_TARGET GLOBAL fmt)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)

@@ -1,4 +1,3 @@
-find_package(OpenSSL 3 REQUIRED GLOBAL)
 find_package(Threads REQUIRED)
 
 # What only nodes need is in services/, so that clients link none of its libraries.

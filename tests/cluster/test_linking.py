@@ -2,8 +2,11 @@
 
 import re
 import subprocess
+from pathlib import Path
 
 from harness import BINARY
+
+from upwell import _native
 
 ALLOCATORS = {"malloc", "calloc", "realloc", "memalign", "posix_memalign", "aligned_alloc"}
 ALLOCATORS |= {"valloc", "pvalloc"}
@@ -19,9 +22,14 @@ def libraries(stem=""):
     return re.findall(rf"^\s*lib{stem}\S* => (\S+)", listed, re.MULTILINE)
 
 
-def test_all_cryptography_comes_from_one_shared_openssl():
-    assert len(libraries("crypto")) == len(libraries("ssl")) == 1
-    assert {"EVP_Digest", "SSL_new"} <= symbols(BINARY, "undefined")
+def test_all_cryptography_comes_from_one_openssl_whose_aes_uses_wide_vectors():
+    linked_in = [] if "EVP_Digest" in symbols(BINARY, "undefined") else [BINARY]
+    (crypto,) = linked_in + libraries("crypto")
+    assert re.search(rb"OpenSSL 3\.[1-9]\d*\.\d+ \d", Path(crypto).read_bytes())
+
+
+def test_the_python_module_shows_no_openssl_to_the_other_libraries_of_its_process():
+    assert not {"EVP_Digest", "SSL_new"} & symbols(_native.__file__, "defined")
 
 
 def test_jemalloc_has_every_allocator_whose_memory_it_is_given_to_free():

@@ -1,4 +1,4 @@
-# AWS's libraries would choose libcrypto.a, beside the shared one that libssl brings.
+# AWS's libraries would choose the system's libcrypto.a, beside the one that all else links.
 set(crypto_LIBRARY ${OPENSSL_CRYPTO_LIBRARY})
 find_package(aws-c-s3 QUIET GLOBAL)
 if(NOT aws-c-s3_FOUND)
