@@ -1,7 +1,7 @@
 # Ensembles
 
 **The problem.** In the workload `ensemble`, staggered members outrun the archive, and products read small regions across all members of each step.
-The aim was a stall under 1% at `small` and `full`, and under 0.1% at `real`, on 1.5 times Belady's bytes. [Performance](../docs/performance.md#busy-workloads) says how near it is.
+The aim was a stall under 1% at `small` and `full`, and under 0.1% at `real`, on 1.5 times Belady's bytes. [Performance](figures-0.5.0.md#busy-workloads) says how near it is.
 
 All figures are single runs of `upwell bench` with TLS, on a machine that was busy with other work. The nodes' directories were in memory, except in the first run at `small`.
 So trust the bytes, and take the stalls as hints. No cell was wrong. `full` was not run.
@@ -21,7 +21,7 @@ These runs used leases, which have since been deleted, so that the barrier would
 
 Changes that share a row were not measured apart. Peak resident memory stayed at 85 to 88 MiB of the 104 allowed at `small`, and at most 156 of 176 at `real`.
 
-**Excerpts.** A node learns which regions of a tile are read, and [keeps only those](../docs/prefetch.md#keeping-only-what-is-read) while memory is short. An excerpt is a masked
+**Excerpts.** A node learns which regions of a tile are read, and [keeps only those](../docs/internals/prefetch.md#keeping-only-what-is-read) while memory is short. An excerpt is a masked
 image whose other cells count as land, so answers are cut from it as from any other. Only a read within its regions can find it. To write-back, merges and peers it is absent.
 
 | Option | Why not |

@@ -18,17 +18,17 @@ The manual already states what each fix has made true.
 | 10 | A node stays within its `memory` | Narrow | [Chunks of about half of it](bug-large-chunks-pass-the-memory.md) still take it past the bound. A fix was tried, and made writes fail. |
 | 11 | Tickets, holds and keys | In part | Overlapping tiles of a coordinate that agree are accepted up to 131,072 labels. The window may still end 2 s early, and held parts still give way. A key of one's own is narrower than before: it [joins no processes under a launcher either](bug-launchers-guess-the-ranks.md). |
 | 12 | Attached stores stay readable, and can be followed | Narrow | A store that 0.2.0 attached still needs a refresh, and one with land [still needs `--finished`](../docs/files.md#following-a-store-that-grows). |
-| 13 | Rolling upgrades fail no request | Narrow | Releases before 0.4.0 need a full stop. [Restarts under saturation](../docs/performance.md#known-faults-under-overload) have not been tried again. |
-| 14 | Busy nodes are spared | Narrow | [Full links](../docs/performance.md#known-faults-under-overload) had healthy nodes taken out on 0.4.0, and have not been tried since. |
+| 13 | Rolling upgrades fail no request | Narrow | Releases before 0.4.0 need a full stop. [Restarts under saturation](figures-0.5.0.md#known-faults-under-overload) have not been tried again. |
+| 14 | Busy nodes are spared | Narrow | [Full links](figures-0.5.0.md#known-faults-under-overload) had healthy nodes taken out on 0.4.0, and have not been tried since. |
 | 15 | An export replaces its target whole | In part | [A claim keeps two exports apart](bug-two-exports-mixed-their-cells.md), with no file locks. The target is still missing while S3 copies, and may be after a crash, until the next run puts it back. |
 | 16 | Reductions equal xarray's, and etcd 3.4 to 3.7 works | Narrow | An infinite cell of zero weight is still left out, and only 3.4 and 3.5 are tested. |
 | 17 | Two durable copies | Narrow | The archive is still the only one of older data, and parity covers one object of a set. |
 | 18 | Never stale | In part | [A mirror notices](bug-mirror-missed-a-cluster-put-back.md) a cluster that was put back. A mistaken `drain --dead` does harm only if [all notaries are paused with their clocks](bug-paused-notaries-confirm-old-cells.md). Of three cases with no witness, [two are left](../docs/recovery.md#what-cannot-be-detected). |
 | 19 | All or nothing | Narrow | `atomic=False` commits block by block, a plain mirror gets an overwrite chunk by chunk, and two map tiles may show two versions. |
-| 20 | Fresh reads | Narrow | xarray keeps what it has loaded. A public address may be a minute old, and [caches may keep its replies](../docs/public.md#caches-and-limits) for an hour. |
+| 20 | Fresh reads | Narrow | xarray keeps what it has loaded. A public address may be a minute old, and [caches may keep its replies](../docs/public.md#what-series-and-tiles-show) for an hour. |
 | 21 | Moves between tiers change no result | Narrow | After [an attached file changes](../docs/files.md#when-a-source-changes), cached chunks give the old cells, and the same read fails after eviction. |
 | 22 | Copies lie on two machines | Narrow | Virtual machines on one host still need `machine`, and `healthy` overlooks copies that share a machine during an upgrade. A third case, [containers](bug-containers-passed-for-machines.md), was found and fixed. |
 | 23 | `status` is never falsely safe | In part | It [says when one rack has most of etcd](bug-margins-that-were-not-there.md). Damage inside an object is still unknown until a read or the scrub meets it. |
 | 24 | Carry on without the cache | Narrow | A joining owner still [waits for its copy](../docs/internals/mechanisms.md#holders) for up to 600 failure timeouts, and a stopping one for 120. |
 | 25 | Any two failures need no operator | In part | [A lost latest pulse](bug-lost-latest-pulse.md) is stored again. It still takes three copies and five members, and [two failures amid a replacement](bug-etcd-half-replaced.md) can stop etcd. |
-| 26 | Blocks are ready before the read, at scale | Narrow | Shuffled reads must be declared, and reads through a layout are not fetched ahead. [The largest sizes](../docs/performance.md#not-measured) are still not measured. |
+| 26 | Blocks are ready before the read, at scale | Narrow | Shuffled reads must be declared, and reads through a layout are not fetched ahead. [The largest sizes](figures-0.5.0.md#not-measured) are still not measured. |
