@@ -32,11 +32,14 @@ class Machine:
             self.role = "nodes" if samples[-1]["node"] else "archive"
 
     def rate(self, counter: str, spans: list[Span]) -> float:
-        grown = np.diff(np.interp(spans, self.times, self.counters[counter]))
-        return float(grown.sum() / np.diff(spans).sum())
+        sampled = np.clip(spans, self.times[0], self.times[-1])
+        grown = np.diff(np.interp(sampled, self.times, self.counters[counter]))
+        return float(grown.sum() / np.diff(sampled).sum())
 
     def shares(self, spans: list[Span]) -> list[float]:
-        cores = [self.rate(c, spans) / self.cores for c in ("user", "kernel", "stolen", "idle", "node")]
+        cores = [
+            self.rate(c, spans) / self.cores for c in ("user", "kernel", "stolen", "idle", "node")
+        ]
         sizes = [self.rate(c, spans) / 1e6 for c in ("sent", "received", "disk_bytes")]
         percents = [100 * share for share in (*cores, self.rate("disk", spans))]
         return [*percents, *sizes, self.rate("resent_packets", spans)]
@@ -101,7 +104,9 @@ def show_reads(machines: list[Machine], warmup_s: float, steps: list[Span]) -> N
 
 def show_machines(title: str, machines: list[Machine], spans: list[Span]) -> None:
     cores = "Programs, %", "Kernel, %", "Stolen, %", "Idle, %", "The node itself, %"
-    heading(title, *cores, "Disk busy, %", "Sent, MB/s", "Received", "Disk", "Packets resent a second")
+    heading(
+        title, *cores, "Disk busy, %", "Sent, MB/s", "Received", "Disk", "Packets resent a second"
+    )
     for role in sorted({machine.role for machine in machines}):
         shares = {m.name: m.shares(spans) for m in machines if m.role == role}
         busiest = min(shares, key=lambda name: shares[name][3])

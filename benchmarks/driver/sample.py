@@ -58,7 +58,11 @@ def main() -> None:
     for _ in range(round(args.seconds / PERIOD_S)):
         time.sleep(PERIOD_S - time.time() % PERIOD_S)
         sample = {"at": time.time(), "cores": os.cpu_count(), **processor()}
-        sample |= {**network(args.device), **disks(), "node": process(args.node) if args.node else 0}
+        sample |= {
+            **network(args.device),
+            **disks(),
+            "node": process(args.node) if args.node else 0,
+        }
         print(json.dumps(sample), flush=True)
 
 

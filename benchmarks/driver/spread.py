@@ -6,7 +6,8 @@ Run `python -m driver.spread preload` on every client machine, each with its own
 
 The first --rank-parts machines run the ranks, and the others the jobs. Machine 0 publishes each
 step once all ranks have written it, so the others need its address as --barrier. UPWELL_CLUSTER
-names the cluster.
+names the cluster. To see where the time went, run driver.sample on every machine meanwhile, and
+then driver.phases.
 """
 
 import argparse
@@ -134,11 +135,11 @@ class Client:
             self.note(index, call)
 
 
-def publish_steps(run: Run) -> None:
+def publish_steps(run: Run, count: int) -> None:
     """Stands in for the model's MPI barrier. Each machine of ranks reports each step once."""
     array, reports = run.open(), collections.Counter[int]()
     with socket.create_server(("", BARRIER_PORT), backlog=256) as server:
-        while True:
+        for _ in range(count * run.args.rank_parts):
             with server.accept()[0] as peer:
                 step = int(peer.makefile().readline())
             reports[step] += 1
@@ -163,10 +164,11 @@ def replay(run: Run, clients: list[Json]) -> None:
     mine = mine[args.part - first :: parts - first]
     clients.clear()  # Every fork would keep them.
     left = {step: FORK.Value("i", count) for step, count in run.writes_of(mine).items()}
-    if args.part == 0:
-        FORK.Process(target=publish_steps, args=(run,), daemon=True).start()
+    running = []
+    if args.part == 0:  # It must outlast this machine's ranks, since others may be slower.
+        running.append(FORK.Process(target=publish_steps, args=(run, len(left))))
+        running[-1].start()
     with tempfile.TemporaryDirectory() as folder:
-        running = []
         for index, client in enumerate(sorted(mine, key=lambda c: c["start_ms"])):
             if client["start_ms"]:
                 run.sleep_until(client["start_ms"] / 1000 - LEAD_S)
