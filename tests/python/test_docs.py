@@ -38,9 +38,9 @@ def test_the_python_page(tmp_path):
         assert "pattern" in run(["python", "-c", code], tmp_path, UPWELL_CLUSTER=cluster.address)
 
 
-@pytest.mark.parametrize("page", ["docs/cycles.md", "docs/views.md"])
-def test_the_recipes_for_forecasts(tmp_path, page):
-    code = "".join(code for _, code in examples(page))
+@pytest.mark.parametrize("page", ["xarray", "cycles", "ranks", "views"])
+def test_the_recipes(tmp_path, page):
+    code = "".join(code for _, code in examples(f"docs/{page}.md"))
     with upwell.local_cluster(nodes=2) as cluster:
         run(["python", "-c", code], tmp_path, UPWELL_CLUSTER=cluster.address)
 
