@@ -5,7 +5,7 @@
 **How it showed.** One of three machines was down, and the archive was away. A ticket's commit ended with `OutcomeUnknown`, and its repeat with `AlreadyExists`, which says that it was made. A reader saw its cells.
 After a power cut one machine booted from a snapshot and another was late, and the commit was gone.
 
-**Cause.** Only the verdict "committed" waited for [the spare bookmark or a pulse](bug-one-old-disk-loses-a-write.md). So while both were lacking, any number of commits entered the log and were read, for as long as the outage lasted.
+**Cause.** Only the verdict "committed" waited for [the spare bookmark or a pulse](bugs/one-old-disk-loses-a-write.md). So while both were lacking, any number of commits entered the log and were read, for as long as the outage lasted.
 
 **Fix.** The refusal of a used ticket waits as the commit does. And while too few machines are up, the committer looks at the archive before it logs a change. If that is away, the change is not made, and the call ends with `Unavailable`.
 Revocations are still logged, since one that may be undone is better than none.
@@ -35,7 +35,7 @@ If the archive and a third machine fail while a commit is under way, reads of it
 
 **Left.** The marks that say which steps are whole are not held back, and nor are revocations or the nodes' own expiry of history.
 
-**Tests.** `SpareBookmark.*` fails with the planted bug `commit-unwitnessed`, and `UnwitnessedCommit.IsHiddenFromReaders` with `show-unwitnessed`. See also `UnwitnessedWrite.*`. At first the gate [starved readers](bug-reads-starved-behind-a-slow-pulse.md).
+**Tests.** `SpareBookmark.*` fails with the planted bug `commit-unwitnessed`, and `UnwitnessedCommit.IsHiddenFromReaders` with `show-unwitnessed`. See also `UnwitnessedWrite.*`. At first the gate [starved readers](bugs/reads-starved-behind-a-slow-pulse.md).
 
 ## The late machine
 

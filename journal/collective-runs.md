@@ -35,7 +35,7 @@ comes twice, and it is now used as soon as it exists.
 - A run that has already written is left alone. Ending it would let a job that was submitted twice stop a healthy model.
 
 That left rank 0 of one job and rank 1 of another, which write before any other rank of either has started. Launchers' names and
-[issued keys](bug-collective-key-mixes-runs.md) now keep those apart.
+[issued keys](bugs/collective-key-mixes-runs.md) now keep those apart.
 
 The simulator's ranks have new keys and do not meet. Meetings are tested on real processes, in
 `tests/python/test_collective.py` and in the fault campaigns.

@@ -50,12 +50,12 @@ Means that lack only their last step look exactly like ROMS's means between its 
 
 Two refusals stay, because times cannot tell:
 
-- A nest that has no time yet may start later or be slow. Passing over it [hid a slow member's steps](bug-publish-skipped-a-members-step.md).
+- A nest that has no time yet may start later or be slow. Passing over it [hid a slow member's steps](bugs/publish-skipped-a-members-step.md).
 - A member with fewer steps than its cycle may be coarser or behind. To finish the cycle would delete the one before it on a guess.
 
 ## The best series of a cycle with means
 
-A time had to be in all of a cycle's runs, so daily means at noon left the series empty. Taking every member's time [had failed before](bug-best-of-nests-was-empty.md), as it added each hour of a finer nest.
+A time had to be in all of a cycle's runs, so daily means at noon left the series empty. Taking every member's time [had failed before](bugs/best-of-nests-was-empty.md), as it added each hour of a finer nest.
 Now only runs that share no time, and have passed between each other's, show the times of both.
 
 ## Size

@@ -36,6 +36,6 @@ directory, and left a rollback to the operator, who may not know of it. Now it f
 `up`: until it starts etcd it answers on the peer port with the end of its log, and asks the others for
 theirs. `tests/cluster/test_deployment.py` builds the same history.
 
-The price was that two stopped members did not start without the third, until [the nodes' bookmarks spoke for them](bug-two-etcd-members-wait.md).
+The price was that two stopped members did not start without the third, until [the nodes' bookmarks spoke for them](bugs/two-etcd-members-wait.md).
 
-Always replacing the third member turned out to lose writes, and is [no longer done](bug-etcd-restart-wipes-a-sound-member.md).
+Always replacing the third member turned out to lose writes, and is [no longer done](bugs/etcd-restart-wipes-a-sound-member.md).

@@ -8,7 +8,7 @@ the next failure of a member stopped the cluster.
 ## The design
 
 `upwell etcd` runs on every machine, and stands by where it has no place. One key in etcd, the **roster**, says which address has each place. It does what the edited
-setting did, so [the same code](bug-etcd-restart-wipes-a-sound-member.md) lets the new member catch up.
+setting did, so [the same code](bugs/etcd-restart-wipes-a-sound-member.md) lets the new member catch up.
 
 1. Beside each member stays a small process. It reports a member that has not run for 30 s while the nodes went on appending.
 2. A machine that stands by sees that a majority reports it, and that all running members agree. It asks them to call it back on both ports. Then it changes the roster by compare-and-swap, so only one wins.
@@ -16,8 +16,8 @@ setting did, so [the same code](bug-etcd-restart-wipes-a-sound-member.md) lets t
 4. It joins as a learner, is promoted, and only then removes the old member. If it dies on the way, its place is reported in turn, but a minute later than a member's.
    It answers nobody until it has been added, and on a busy machine two successors once took a place from each other in that time. Catching up may take any time.
 
-Until the successor reports, the old member may be needed for a quorum. So if it returns and is needed, it **stands in**: it runs on its original data, and [nodes use it](bug-etcd-half-replaced.md). Members that wait count it in its successor's place, but only if
-they are no majority otherwise, since it may have been removed. They still need the [usual proof](bug-two-etcd-members-wait.md). A successor marks its directory before it is promoted. With that mark it starts without first asking for a write, which may need its vote.
+Until the successor reports, the old member may be needed for a quorum. So if it returns and is needed, it **stands in**: it runs on its original data, and [nodes use it](bugs/etcd-half-replaced.md). Members that wait count it in its successor's place, but only if
+they are no majority otherwise, since it may have been removed. They still need the [usual proof](bugs/two-etcd-members-wait.md). A successor marks its directory before it is promoted. With that mark it starts without first asking for a write, which may need its vote.
 
 The nodes must have appended, since they refuse an etcd that was put back. Its absent member may then have the only newest log, and must keep its place.
 

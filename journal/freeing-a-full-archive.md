@@ -29,8 +29,8 @@ that room as objects in `ballast/`: 4 MiB or so with 64 shards, plus two packs. 
 **Cost.** A write and flush of 256 MiB to an archive with room took 2.8, 2.7 and 5.1 s on 0.5.0, and 2.4, 4.0 and 2.3 s in turn with it. For 1 MiB it was 0.19, 0.33 and 2.2 s against 0.25, 0.21 and 0.20 s.
 The machine was far too busy to show a small difference.
 
-**Added since:** [packs that history shares with live cells](bug-history-in-shared-packs.md), and [a point whose index is lost](bug-lost-index-of-the-recovery-point.md).
+**Added since:** [packs that history shares with live cells](bugs/history-in-shared-packs.md), and [a point whose index is lost](bugs/lost-index-of-the-recovery-point.md).
 
-**Still open.** [The point and the writes that wait must fit side by side.](bug-full-archive-behind-a-backlog.md)
+**Still open.** [The point and the writes that wait must fit side by side.](bugs/full-archive-behind-a-backlog.md)
 
 **Tests.** `Room.*` and `TightArchive.*`. `TheRecoveryPointStaysWholeAndKeepsWhatWasReplacedSince` checks every block of the point each second, with the committer killed midway.

@@ -10,7 +10,7 @@ Both need a limit, and testers, which were models, found a bug just past each li
 | 131,072 labels in a part, or 1,024 among many ranks | Parts that agreed were refused. |
 | A first write counted as no change | A ticket's or a waiting rank's values came under other labels. An open dataset gave them under the fill. |
 
-Three patches ([one](bug-large-labels-along-the-steps.md), [two](bug-ticket-came-under-later-labels.md), [three](bug-first-labels-were-not-compared.md)) each added a second path past a limit, and each left a case open.
+Three patches ([one](bugs/large-labels-along-the-steps.md), [two](bugs/ticket-came-under-later-labels.md), [three](bugs/first-labels-were-not-compared.md)) each added a second path past a limit, and each left a case open.
 
 ## Open datasets
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Release 0.4.0 turned leases off, because [a pause that stops a clock](bug-paused-clock-stale-read.md) could make them give old cells.
+Release 0.4.0 turned leases off, because [a pause that stops a clock](bugs/paused-clock-stale-read.md) could make them give old cells.
 Every read then went through a node, a relay and the committer to a synced write in etcd. The main job stalled 2.9% of its time, where
 0.3.0 had stalled 0.094% and the peer 1.3%.
 

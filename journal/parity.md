@@ -1,7 +1,7 @@
 # Parity in the archive
 
 **The problem.** An archived chunk had one durable copy, so one bad object lost cells. 0.4.0 read the archive's copy before it evicted a cached one.
-That protected only cached chunks, left [a hole](bug-last-copy-evicted.md), and caused [bugs of its own](bug-eviction-checks-hold-others-up.md).
+That protected only cached chunks, left [a hole](bugs/last-copy-evicted.md), and caused [bugs of its own](bugs/eviction-checks-hold-others-up.md).
 Index pages, manifests and recovery points already had two copies. But one missing object of pages still stopped a backup and `recover`, and a missing marker stopped everything.
 
 ## The design
@@ -62,7 +62,7 @@ damaged never enters a set, or parity would later put the damage back over a res
 
 At first ordinary eviction did not wait, so it could drop the last sound copy of a chunk. Holding the cache still until all packs have parity would take
 hours, or for ever in a full archive. So an owner first checked just the blocks that it had cached, which needs no room, and evicted those last until then.
-That left three gaps, and [one rule](bug-last-copy-evicted.md#between-an-upgrade-and-parity) replaced it.
+That left three gaps, and [one rule](bugs/last-copy-evicted.md#between-an-upgrade-and-parity) replaced it.
 
 ## What a tester then found
 

@@ -1,6 +1,6 @@
 # A second clock for a member's lease
 
-This applies only where leases are turned on. [They are off by default](bug-paused-clock-stale-read.md), because of what is left at the end.
+This applies only where leases are turned on. [They are off by default](bugs/paused-clock-stale-read.md), because of what is left at the end.
 
 ## The problem
 

@@ -92,7 +92,7 @@ The counts are of the 140 reports among the first 92,000 sequences, where each m
 | Ordinary work failed | 3 | 1710580 | An append raises `Dropped` after a withdrawn step was dropped by hand under a window. |
 | A dataset went away | 2 | 1671330 | A cycle restarted with a later first time, and so counted as the newest. Its name says otherwise. |
 
-Of the two kinds that free data, the cycle is [fixed](bug-restarted-cycle-counts-as-newest.md). The member with a window of its own is no bug:
+Of the two kinds that free data, the cycle is [fixed](bugs/restarted-cycle-counts-as-newest.md). The member with a window of its own is no bug:
 the ensemble's window frees nothing of that member, and the manual says that it does not wait for it.
 
 Two leads from reading the code were judged with them.
@@ -106,7 +106,7 @@ Two leads from reading the code were judged with them.
 ## The kinds that were left
 
 The seeds in the table were played again, apart from the cycle's. Two no longer found anything (1390006 and 1420593). One was a bug, and is
-[fixed](bug-restart-misses-drop.md) (1710580). In the others the cluster did what the manual says, and the model now allows it:
+[fixed](bugs/restart-misses-drop.md) (1710580). In the others the cluster did what the manual says, and the model now allows it:
 
 - A member with a window of its own does not hold back its ensemble's (1900502).
 - A withdrawn step whose hour has been published at another step may lose its cells, or stay dropped (1750507, 1330191).

@@ -71,7 +71,7 @@ They had no cluster that was put back, which is where the other testers broke B1
 | Broken | B14, W15, W19, R11, R12, O11 |
 | Not checked | The other 180 |
 
-What broke B14, R12 and O11 [while the archive was away](bug-eviction-checks-hold-others-up.md) is still open, as is [one break of W19](bug-first-load-behind-a-distant-archive.md). The others have fixes.
+What broke B14, R12 and O11 [while the archive was away](bugs/eviction-checks-hold-others-up.md) is still open, as is [one break of W19](bugs/first-load-behind-a-distant-archive.md). The others have fixes.
 
 ## The first history, promise by promise
 

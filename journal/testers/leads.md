@@ -18,13 +18,13 @@ The models that fixed the bugs of 0.5.0 left these suspicions, mostly from readi
 ## Steps
 
 - `latest`, `wait` and windows count indices, also with a finer nest (the manual says so).
-- See the limits in [one model of steps](../one-model-of-steps.md), and what is left of [reruns with new units](../bug-rerun-with-new-units-taken-for-old-times.md) and of [nests](../bug-nest-got-blank-steps-or-missed-a-publish.md).
+- See the limits in [one model of steps](../one-model-of-steps.md), and what is left of [reruns with new units](../bugs/rerun-with-new-units-taken-for-old-times.md) and of [nests](../bugs/nest-got-blank-steps-or-missed-a-publish.md).
 
 ## The archive
 
 - A rank that is cut off for longer than the window (row 48) has neither a fix nor a test.
 - `upwell lost` does not list a lost write that only history lacks, though the error of a read at that moment points to it.
-- A root sent ahead of its checkpoint has views that nothing records (journal/bug-repair-after-freeing.md).
+- A root sent ahead of its checkpoint has views that nothing records (journal/bugs/repair-after-freeing.md).
 - With a key that may not write, a missing pack is not read through parity.
 - At a bucket's quota there is no ballast, so the first move out of a shared pack may not fit, and history may give way in vain.
 - The reserve of a full archive does not grow with its index, so millions of tiny chunks may leave no room for the first sweep (not run).

@@ -180,7 +180,7 @@ std::span<const Setting> AllSettings() {
        UPWELL_PARSE(node.checkpoint_interval, Period(text, 100ms))},
       // Makes writers wait, so that a flush ends in about this time. It is off, since bursts then
       // go at the archive's pace. Turn it on where the disks are lost at short notice, as the Slurm
-      // script does. See journal/bug-slurm-backlog.md.
+      // script does. See journal/bugs/slurm-backlog.md.
       {"flush_time", kTunable, "Writers wait while a flush would take longer than this (0: never)",
        UPWELL_PARSE(node.flush_time, Period(text, 0ms))},
       {"scrub_period", kTunable, "The scrub reads the archive at most once in this time (24h)",
@@ -193,7 +193,7 @@ std::span<const Setting> AllSettings() {
        UPWELL_PARSE(node.ignore_hashes_through, ParseInteger(text, 0, INT64_MAX))},
       // Lets a node that was away start without the log's last members. It is off, since only they
       // can tell that etcd was put back. For when none of them can start. See
-      // journal/bug-rollback-spares-absent-node.md.
+      // journal/bugs/rollback-spares-absent-node.md.
       {"trust_log_through", kTunable, "Takes a log that ends by this batch for the newest",
        UPWELL_PARSE(node.trust_log_through, ParseInteger(text, 0, INT64_MAX))},
       {"log_level", kTunable, "debug, info, warning or error (info)",

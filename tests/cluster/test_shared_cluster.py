@@ -184,7 +184,7 @@ def test_parts_of_more_chunks_than_the_memory_tracks_stay_within_it(many_parts):
     assert_within_memory_cap(cluster)
 
 
-@pytest.mark.xfail(reason="see journal/bug-large-chunks-pass-the-memory.md", strict=False)
+@pytest.mark.xfail(reason="see journal/bugs/large-chunks-pass-the-memory.md", strict=False)
 def test_chunks_of_half_the_memory_stay_within_it(make_cluster):
     cluster = make_cluster(disk="2GiB")
     db, cells = cluster.connect(), noise(4096, 4096)

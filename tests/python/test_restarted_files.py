@@ -94,7 +94,7 @@ def test_a_static_field_that_changes_leaves_the_run_published(store, name, appen
 @pytest.mark.xfail(
     strict=True,
     raises=upwell.InvalidArgument,
-    reason="journal/bug-gained-steps-ignored-their-run.md",
+    reason="journal/bugs/gained-steps-ignored-their-run.md",
 )
 def test_a_view_joins_a_variable_that_has_steps_in_one_member(store, name):
     data = xr.Dataset({"day": ("time", [1.0, 2.0])}, {"time": [1, 2]})

@@ -1,4 +1,4 @@
-// Says where new steps go, for every language and every way in. docs/cycles.md has the rule.
+// Says where new steps go, for every language and every way in. See docs/internals/steps.md.
 #pragma once
 
 #include <cstdint>

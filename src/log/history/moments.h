@@ -1,4 +1,4 @@
-// From level 5 on: which moments are kept, and for how long. docs/history.md has the rules.
+// From level 5 on: which moments are kept, and for how long. See docs/internals/steps.md.
 //
 // A moment is a snapshot that the log takes by itself, of the version just before a change that
 // has deeds. Its subject is the top-level array or group that they lie in, so that any dataset

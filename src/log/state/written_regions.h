@@ -9,7 +9,7 @@
 
 namespace upwell {
 
-// Whether a write of the box would now count as an overwrite. docs/history.md has the rule.
+// Whether a write of the box would now count as an overwrite. See docs/internals/steps.md.
 bool WouldOverwrite(const HistoryState& history, const ArrayEntry& array, const Box& box);
 
 // Follows one write after another, and keeps its buffer between them.

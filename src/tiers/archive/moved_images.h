@@ -1,5 +1,5 @@
 // Frees a pack that a recovery point shares with a later root: that root moves the images which are
-// left in it, and the point follows. See journal/bug-history-in-shared-packs.md.
+// left in it, and the point follows. See journal/bugs/history-in-shared-packs.md.
 #pragma once
 
 #include <set>
