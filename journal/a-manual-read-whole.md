@@ -39,3 +39,7 @@ check. Its full text is in `2028dc99`. The old page of figures is now [the figur
 operator needs the counters' names. Pages kept their file names where headers or released error messages name them. The
 examples of files, serving, fast reads and operations are not run as they are written. No newcomer has read the result,
 and its only reader was the model that wrote it.
+
+**The tree.** The bugs' entries moved to `bugs/`. 44 of the testers' scripts, with 1,742 lines, were deleted: those that
+an entry names together with a test that exists, and of which it leaves nothing open. That goes by the entries' word.
+The other scripts were not compared with the tests, and stay.
