@@ -27,7 +27,7 @@ Two more faults had the same root, that nobody owned the meaning of a restart. A
 
 ## The design
 
-`Renewal` applies that rule from level 7 on. `unpublish` marks its steps as superseded. A variable's first write to one clears it, in the same commit. A commit that would publish it beside a variable of the run that still has the mark is refused.
+`Renewal` applies that rule from level 7 on. `unpublish` marks its steps as superseded. A variable's first write to one clears it, in the same commit. That write also marks the step as *mixed* in the run's variables that still have old cells there, and no commit may publish a mixed step.
 If the step had been dropped, it comes back, by the path that `revert` had opened. A window frees it again later, like any other step.
 
 So placing needs no window. `PlaceSteps` is a pure function of the labels and of which steps are withdrawn. Python, C, Fortran, files and upserts all come to it through `GroupSteps::Append`, and the simulator calls it too.
@@ -36,6 +36,31 @@ The mark `expired`, the cutting of writes in the client, the moving of runs toge
 The mark comes from the client that unpublishes. A client of 0.6.0 sets none, so its program keeps the cells that its manual promised.
 
 The code did not shrink as a whole. `append.cpp` went from 682 lines to 460, but with its clocks and `PlaceSteps` it has 912, against 864, since it now also keeps times in order. `Renewal` adds 353.
+
+## A second `unpublish`
+
+The first design let every `unpublish` supersede its steps. So a slow rank's own call made its first write erase a quick rank's tile, which had been acknowledged. A model that crashes again before it publishes sends the very same calls, and needs that erasure.
+
+| Option | Ranks that each unpublish | A second crash |
+| --- | --- | --- |
+| Supersede again | A tile is lost. | Right |
+| Ignore the second call, as 0.6.0 did | Right | The step may mix two reruns. |
+| Refuse the second call, or the next write by index | An error | An error at every start, until somebody changes the program. 0.6.0's manual has such programs. |
+| Tell them apart by connection or by time | A guess, since a rank may be slower than a restart | |
+| **Keep the cells, and mark the step as mixed until all of it is written again** | No cell is lost. `publish` is refused, and names the remedy. | Right with no change, if the rerun writes the whole step. Otherwise `publish` is refused. |
+
+It applies only if nothing has been published since the last restart. After that the ranks have met, so a further call is a restart, and the half-written step of an ordinary crash is emptied as before.
+
+To know when thousands of tiles have covered a step, the log could list the boxes that are left, but each write would then copy that list. A count of cells would take a tile that is written twice for two.
+So it keeps one number for the step: the sum, over the boxes, of the product of the differences between hashes of their edges. That is the number of the whole step just if each cell was written once, in any order.
+Tiles that overlap or skip the land leave the step mixed, until one write covers it.
+
+A stored mark also closed a hole. The first check looked only at what one commit published, so a variable that was published by itself, before or after the rerun's write beside it, let old cells show beside new ones.
+
+## A variable that is ordered otherwise
+
+It has no published or withdrawn steps along its run's dimension, so a rerun that wrote part of it kept the rest. To empty it with the model's first write would lose inputs again. So the marks are now kept by axis, and a group's `unpublish` sets them along the run's dimension.
+They end when the run's variables have all published the step. A late one cannot withhold cells along that axis, so the model's first write empties it, as an append does for any late variable.
 
 ## Choices at the edges
 
@@ -49,6 +74,6 @@ The code did not shrink as a whole. `append.cpp` went from 682 lines to 460, but
 ## Limits
 
 - While a cluster is still at level 6, a write to a freed step raises `Dropped`, and a step keeps the cells that are not written again.
-- A variable that has the dimension but is ordered by another has no marks. An append gives it all its cells, and a new time empties it, but a write by index to its neighbours does not.
-- A second `unpublish` supersedes what has been written since the first, as a second crash needs. The log cannot tell that from a slow rank's own call, so one rank must make it for all.
+- A slow rank's `unpublish` that comes after the step has been published again is a restart like any other, and empties it. A step that is published before all ranks have written was not whole.
+- A variable that is published by itself before the rerun has written anything there keeps its old cells. That says what `keep_cells` says, and leaves the state of a restart that never covered it.
 - A late variable's job may compute from a withdrawn step, and publish or commit its result after the rerun. The log sees no reads, so it cannot tell that from a result of the new step. Compute from `published=True`, which refuses withdrawn steps.

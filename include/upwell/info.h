@@ -73,6 +73,7 @@ struct ArrayInfo {
   // Steps that are known to hold no cells. Steps from before release 0.4.0 never are.
   std::vector<Range> unwritten = {};
   std::vector<Range> superseded = {};  // Withdrawn steps that their next write will empty.
+  std::vector<Range> mixed = {};  // They may hold two runs' cells, so they cannot be published.
   // Withdrawn steps that were written under other `units` than it has.
   std::vector<Range> redated = {};
   // It has grown, and its last step is neither published nor wholly written.

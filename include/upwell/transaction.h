@@ -88,8 +88,12 @@ struct Clear {
 struct Unpublish {
   std::uint64_t array = 0;
   std::int64_t step = 0;
-  bool keep_cells = false;         // They stay wherever they are not written again.
-  std::vector<Range> except = {};  // For a copy of an array: its `ArrayInfo::superseded`.
+  bool keep_cells = false;  // They stay wherever they are not written again.
+  // With `keep_cells`, for a copy of an array: its marks, as in `ArrayInfo`.
+  std::vector<Range> superseded = {};
+  std::vector<Range> mixed = {};
+  // For an array that its run's steps do not order: where it has them. It withdraws nothing itself.
+  std::optional<int> axis = {};
 };
 // Keeps the newest published step and those before it, `steps` in all. Older ones are dropped, now
 // and whenever a step is published. Zero keeps all from now on. It overrides any group's window.

@@ -104,7 +104,8 @@ void BindTransaction(nb::module_& module) {
       .def("unpublish", AddEdit<edit::Unpublish, Id, Step, bool>)
       .def("unpublish_like",
            [](Transaction& self, Id array, Step step, const ArrayInfo& model) {
-             self.edits.emplace_back(edit::Unpublish{array, step, true, model.superseded});
+             self.edits.emplace_back(
+                 edit::Unpublish{array, step, true, model.superseded, model.mixed});
            })
       .def("take", AddEdit<edit::Take, Id, Step, Step, bool>)
       .def("retain", AddEdit<edit::Retain, Id, Step>)

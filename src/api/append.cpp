@@ -31,6 +31,7 @@ struct SeriesArray {
       rewritten = RangeSet::Of(array.rewritten);
       dropped = RangeSet::Of(array.dropped);
       unwritten = RangeSet::Of(array.unwritten);
+      doubted = RangeSet::Of(array.mixed) - RangeSet::Of(array.superseded);
     }
     last_run = has_steps() ? array.withdrawn_from.value_or(kMaxExtent) : kMaxExtent;
     for (const Edit& edit : transaction.edits) {
@@ -59,6 +60,7 @@ struct SeriesArray {
   int axis;
   std::vector<std::int64_t> shape;
   RangeSet published, withdrawn, rewritten, dropped, unwritten;
+  RangeSet doubted;  // Their cells may be this run's. The log judges that when they are published.
   std::int64_t last_run;  // Where the withdrawn steps that reach the end begin.
   bool decides = false;
   bool follows = false;
@@ -199,7 +201,7 @@ class AppendEditor {
     if (RelabelsFor(array, step, start)) return true;
     // A late variable's cells were worked out from the step that is being replaced.
     return is_withdrawn && !Holds(array.rewritten, step) &&
-           (array.follows || !table_.KeepsLabels(step, start));
+           (array.follows || (!table_.KeepsLabels(step, start) && !Holds(array.doubted, step)));
   }
 
   // Whether they were stored ahead. To write them again would end the addresses that served them.

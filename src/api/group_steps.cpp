@@ -297,6 +297,16 @@ Status GroupSteps::Unpublish(std::int64_t step, Transaction& transaction, bool k
     transaction.edits.emplace_back(edit::Unpublish{
         array.id, by_run.at(publication_->RunOf(array.id)).steps.start, keep_cells});
   }
+  for (const ArrayInfo& array : others_) {
+    const auto run = by_run.find(publication_->RunOf(array.id));
+    if (run == by_run.end() || publication_->IsLabel(array.id) || array.source) continue;
+    const auto& dims = array.spec.dims;
+    transaction.edits.emplace_back(
+        edit::Unpublish{.array = array.id,
+                        .step = run->second.steps.start,
+                        .keep_cells = keep_cells,
+                        .axis = static_cast<int>(std::ranges::find(dims, dim_) - dims.begin())});
+  }
   return {};
 }
 

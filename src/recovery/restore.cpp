@@ -70,8 +70,7 @@ Transaction StepStatesOf(const ArrayEntry& array, const ArrayEntry& copy) {
   for (const Range& run : array.steps.unwritten.Ranges())
     marks.edits.emplace_back(edit::Take{id, run.start, run.stop, /*emptied=*/true});
   if (const RangeSet withdrawn = WithdrawnSteps(array); !withdrawn.runs().empty()) {
-    marks.edits.emplace_back(
-        edit::Unpublish{id, 0, /*keep_cells=*/true, array.steps.superseded.Ranges()});
+    marks.edits.emplace_back(edit::Unpublish{id, 0, /*keep_cells=*/true});
     RangeSet redated = array.steps.redated;
     redated.Intersect(withdrawn);
     // Only a change of the units marks steps as redated.
@@ -87,6 +86,10 @@ Transaction StepStatesOf(const ArrayEntry& array, const ArrayEntry& copy) {
   }
   for (const Range& run : array.published.Ranges())
     marks.edits.emplace_back(edit::Publish{id, run.start, run.count()});
+  for (const auto& [axis, rerun] : array.steps.reruns) {
+    marks.edits.emplace_back(edit::Unpublish{id, 0, /*keep_cells=*/true, rerun.superseded.Ranges(),
+                                             rerun.mixed.Ranges(), axis});
+  }
   // A window of level 4 may have dropped steps past the array's end.
   for (const Range& run : array.dropped.Ranges()) {
     if (run.start < length)

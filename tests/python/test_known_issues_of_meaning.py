@@ -34,14 +34,6 @@ def test_a_late_variable_that_was_computed_from_a_withdrawn_step_is_not_shown(st
     assert opened(run).kelvin[3, 0] != 18 + 273
 
 
-def test_a_slow_rank_that_also_unpublishes_keeps_the_tile_of_a_quick_one(store, name):
-    run = new_run(store, name)
-    for rank in range(2):
-        run.unpublish(3)
-        run["sst"][3, rank] = 7
-    assert run["sst"][3, :2].tolist() == [7, 7]
-
-
 def test_unwritten_cells_of_a_packed_array_without_a_marker_are_missing(store, name):
     packing = {"scale_factor": 0.01, "add_offset": 273.0}
     store.create_group(name).create_array("sst", 2, "int16", dims="x", attrs=packing)[0] = 100
@@ -61,15 +53,3 @@ def test_a_widened_series_keeps_netcdfs_default_fill_missing(store, name, tmp_pa
     upwell.export_files(store[name], tmp_path / "out.nc")
     with netCDF4.Dataset(tmp_path / "out.nc") as file:
         assert file["count"][0, 1] is np.ma.masked
-
-
-def test_a_rerun_leaves_no_old_cells_in_a_variable_that_is_ordered_otherwise(store, name):
-    run = store.create_group(name, steps="time")
-    run.create_array("sst", (0, 2), "f4", dims=("time", "x"))
-    run.create_array("wind", (0, 2), "f4", dims=("time", "x"), order="x", fill_value=0)
-    run.append({"sst": [1, 1], "wind": [1, 1]})
-    run.unpublish(0)
-    run["sst"][0] = 2
-    run["wind"][0, 0] = 2
-    run.publish(0)
-    assert run["wind"][0].tolist() == [2, 0]

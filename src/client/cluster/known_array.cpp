@@ -18,7 +18,9 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
   info.withdrawn = WithdrawnSteps(entry).Ranges();
   info.rewritten = entry.steps.rewritten.Ranges();
   info.unwritten = entry.steps.unwritten.Ranges();
-  info.superseded = entry.steps.superseded.Ranges();
+  const RerunMarks& rerun = entry.steps.RerunAlong(entry.layout->order_dim);
+  info.superseded = rerun.superseded.Ranges();
+  info.mixed = rerun.mixed.Ranges();
   info.redated = entry.steps.redated.Ranges();
   info.is_growing =
       entry.first_grown != Version{} && SettledSteps(entry) < entry.spec.shape[info.order_dim];

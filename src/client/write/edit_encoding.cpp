@@ -107,10 +107,21 @@ Status EncodeKind(const edit::Clear& edit, pb::Edit& out) {
 }
 
 Status EncodeKind(const edit::Unpublish& edit, pb::Edit& out) {
-  EncodeSteps(edit.array, edit.step, 0, *out.mutable_unpublish());
-  for (const Range& steps : edit.keep_cells ? edit.except : std::vector<Range>{{0, kMaxExtent}}) {
-    out.mutable_unpublish()->add_superseded(steps.start);
-    out.mutable_unpublish()->add_superseded(steps.stop);
+  pb::Edit::Steps& steps = *out.mutable_unpublish();
+  // Below level 7 no axis is looked at, so it must withdraw nothing.
+  EncodeSteps(edit.array, edit.axis ? kMaxExtent : edit.step, 0, steps);
+  steps.set_supersedes(!edit.keep_cells);
+  if (edit.axis) {
+    steps.mutable_rerun()->set_axis(*edit.axis);
+    steps.set_marked_from(edit.step);
+  }
+  for (const Range& run : edit.superseded) {
+    steps.mutable_rerun()->add_superseded(run.start);
+    steps.mutable_rerun()->add_superseded(run.stop);
+  }
+  for (const Range& run : edit.mixed) {
+    steps.mutable_rerun()->add_mixed(run.start);
+    steps.mutable_rerun()->add_mixed(run.stop);
   }
   return {};
 }

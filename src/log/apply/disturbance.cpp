@@ -4,6 +4,7 @@
 #include "log/apply/edits.h"
 #include "log/apply/machine.h"
 #include "log/datasets/relabelling.h"
+#include "log/datasets/rerun_marks.h"
 #include "log/state/breadth.h"
 #include "log/state/encoding.h"
 #include "log/state/prepared.h"
@@ -169,11 +170,14 @@ class Finder {
     const auto* array = state_.catalog->arrays.Get(ArrayId{part.array()});
     const Result<Box> box = DecodeBox(part.box());
     if (array == nullptr || !box.ok() || box->rank() != (*array)->layout->rank) return;
-    const Range& given = (*box)[(*array)->layout->order_dim];  // Nobody has checked it yet.
-    const Range steps{std::max<std::int64_t>(given.start, 0),
-                      std::max<std::int64_t>(given.stop, 0)};
+    Box known = *box;  // Nobody has checked it yet.
+    for (int dim = 0; dim < known.rank(); ++dim) {
+      known[dim] = {std::max<std::int64_t>(known[dim].start, 0),
+                    std::max<std::int64_t>(known[dim].stop, 0)};
+    }
+    const Range& steps = known[(*array)->layout->order_dim];
     edits_others_ = edits_others_ || OverwritesLabel(*state_.catalog, **array, *box) ||
-                    (*array)->steps.superseded.Touches(steps) || (*array)->dropped.Touches(steps);
+                    MeetsMarks(**array, known) || (*array)->dropped.Touches(steps);
     Sketch written = Sketch::Of(*(*array)->layout, *box);
     if (Sabotaged("note-new-cells")) Add(place, (*array)->id(), written);
     written.steps.stop = std::min(written.steps.stop, SettledSteps(**array));

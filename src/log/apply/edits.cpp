@@ -10,6 +10,7 @@
 #include "log/datasets/datasets.h"
 #include "log/datasets/level4/ending.h"
 #include "log/datasets/level4/lateness.h"
+#include "log/datasets/rerun_marks.h"
 #include "log/datasets/step_rules.h"
 #include "log/history/history_edits.h"
 #include "log/history/moments.h"
@@ -490,9 +491,15 @@ class Editor {
   Status Unpublish(const pb::Edit::Steps& steps) {
     if (steps.start() < 0) return Error(Code::kOutOfRange, "no array has a step {}", steps.start());
     return draft_.Modify(steps.array(), [&](ArrayEntry& array) {
+      if (state_.level >= Level::kRelease07) {
+        const int axis = MarkedAxis(array, steps);
+        if (axis < 0 || axis >= array.layout->rank || steps.marked_from() < 0)
+          return Error(Code::kOutOfRange, "array '{}' has no such steps", array.spec.name);
+        Remark(array, axis, [&](RerunMarks& marks) { Supersede(array, steps, marks); });
+        if (steps.rerun().has_axis()) return Status();
+      }
       if (array.settled_steps) array.settled_steps = SettledSteps(array);
       WithdrawSteps(state_, array, steps.start());
-      if (state_.level >= Level::kRelease07) Supersede(array, steps, array.steps.superseded);
       return Status();
     });
   }

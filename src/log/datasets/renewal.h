@@ -1,5 +1,6 @@
 // From level 7 on: the first write to a step after a restart begins that step anew. The array's old
-// cells there become fill, and a step that had been freed holds cells again.
+// cells there become fill, a step that had been freed holds cells again, and the run's other
+// variables cannot publish it with their old cells.
 #pragma once
 
 #include <map>
@@ -14,8 +15,8 @@ namespace upwell {
 class Renewal {
  public:
   // `after` has the change's edits, and `state` does not. Fails with kDropped for a write to a
-  // dropped step that is not withdrawn, with kInvalidArgument if it publishes old cells beside
-  // new ones, and with kLimitExceeded if it is too much for one commit.
+  // dropped step that is not withdrawn, with kInvalidArgument if it publishes a mixed step, and
+  // with kLimitExceeded if it is too much for one commit.
   static Result<Renewal> Of(const LogState& state, const Catalog& after, const pb::Change& change,
                             const CommittedWrite& write);
 
@@ -29,19 +30,23 @@ class Renewal {
   Status CheckSomeAreKept(const Catalog& settled) const;
 
  private:
+  class Planner;
+  using Place = std::pair<ArrayId, int>;  // With the axis of its steps.
+
   struct Steps {
+    RerunMarks marks = {};  // As the change leaves them, had it published nothing.
     RangeSet renewed = {};
     RangeSet written = {};
     RangeSet withheld = {};          // They count as not written again.
+    RangeSet published = {};         // By it, or by its run if it is ordered otherwise.
     std::int64_t last_written = -1;  // Of all its steps, if some `written` ones are renewed.
     bool is_label = false;           // It keeps its cells.
     bool is_cleared = false;
   };
 
-  Status CheckNotMixed(const Catalog& before, const Catalog& after, const pb::Change& change) const;
   Status AddClears(const Catalog& before, const Catalog& after, const CommittedWrite& write);
 
-  std::map<ArrayId, Steps> steps_;
+  std::map<Place, Steps> steps_;
   std::vector<CommittedWrite::Part> clears_;
 };
 

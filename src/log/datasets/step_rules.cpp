@@ -7,6 +7,7 @@
 #include "grid/attribute_text.h"
 #include "grid/calendar.h"
 #include "log/datasets/cover.h"
+#include "log/datasets/rerun_marks.h"
 #include "log/state/catalog_rules.h"
 
 namespace upwell {
@@ -56,7 +57,8 @@ void Reinstate(const LogState& state, ArrayEntry& array, std::int64_t start, std
   }
   marks.passed_over.Remove(start, stop);
   marks.rewritten.Remove(start, stop);
-  marks.superseded.Remove(start, stop);
+  Remark(array, array.layout->order_dim,
+         [&](RerunMarks& rerun) { rerun.superseded.Remove(start, stop); });
   marks.redated.Remove(start, stop);
   NoteRestart(state, array);
 }
@@ -93,6 +95,9 @@ Result<StepMarks> MarksAfter(const ArrayEntry& array, const std::vector<Range>& 
   }
   marks.rewritten = WithdrawnSteps(array);
   for (const auto& [start, stop] : stale.runs()) marks.rewritten.Remove(start, stop);
+  // A late variable shows what it has written again, though it has not published that.
+  if (marks.late)
+    marks.rewritten = marks.rewritten - marks.RerunAlong(array.layout->order_dim).mixed;
   return marks;
 }
 
@@ -137,7 +142,8 @@ void PublishWritten(const LogState& state, ArrayEntry& array, const pb::Edit::St
   RangeSet written;
   written.Add(steps.start(), steps.stop());
   for (const RangeSet& others :
-       {array.steps.unwritten, array.steps.unlabelled, array.dropped, StaleSteps(array)}) {
+       {array.steps.unwritten, array.steps.unlabelled, array.dropped, StaleSteps(array),
+        array.steps.RerunAlong(array.layout->order_dim).mixed}) {
     for (const auto& [start, stop] : others.runs()) written.Remove(start, stop);
   }
   for (const auto& [start, stop] : written.runs()) PublishSteps(state, array, start, stop);
@@ -159,14 +165,6 @@ Status AdmitsWrite(const ArrayEntry& array, const Box& box) {
   return gone.Touches(box[array.layout->order_dim]) ? admitted : Status();
 }
 
-void Supersede(const ArrayEntry& array, const pb::Edit::Steps& unpublish, RangeSet& superseded) {
-  superseded.Remove(unpublish.start(), kMaxExtent);
-  for (int i = 0; i + 1 < unpublish.superseded_size(); i += 2) {
-    superseded.Add(std::max(unpublish.superseded(i), unpublish.start()),
-                   std::min(unpublish.superseded(i + 1), StepCount(array)));
-  }
-}
-
 void NoteRestart(const LogState& state, ArrayEntry& array) {
   array.shape_version = state.version;
   if (KeepsMarks(state)) ++array.steps.restarts;
@@ -180,6 +178,8 @@ void NoteGrowth(const LogState& state, ArrayEntry& array, std::int64_t old_lengt
 void PublishSteps(const LogState& state, ArrayEntry& array, std::int64_t start, std::int64_t stop) {
   Reinstate(state, array, start, stop);
   array.published.Add(start, stop);
+  Remark(array, array.layout->order_dim,
+         [&](RerunMarks& marks) { NotePublished({start, stop}, marks); });
   array.steps.unwritten.Remove(start, stop);
   ForgetShortRuns(array.steps);
 }
@@ -200,10 +200,7 @@ void NoteEmptied(ArrayEntry& array, const RangeSet& steps) {
   RangeSet blank = steps;
   for (const auto& [start, stop] : array.published.runs()) blank.Remove(start, stop);
   for (const auto& [start, stop] : blank.runs()) marks.unwritten.Add(start, stop);
-  for (const auto& [start, stop] : steps.runs()) {
-    marks.superseded.Remove(start, stop);
-    marks.rewritten.Remove(start, stop);
-  }
+  marks.rewritten = marks.rewritten - steps;
   ForgetShortRuns(marks);
 }
 

@@ -15,8 +15,6 @@ namespace upwell {
 RangeSet WithdrawnSteps(const ArrayEntry& array);
 // As `ArrayEntry::Admits`, but a withdrawn step may be written again though it was dropped.
 Status AdmitsWrite(const ArrayEntry& array, const Box& box);
-// What the edit makes of the array's `superseded` steps.
-void Supersede(const ArrayEntry& array, const pb::Edit::Steps& unpublish, RangeSet& superseded);
 
 // Each of these is part of the edit that `state` is applying.
 // After the first, an append or a read that was planned before is refused, as after a resize.

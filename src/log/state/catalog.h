@@ -36,6 +36,17 @@ struct Geometry {
   Box InsideOf(const ChunkKey& chunk) const;
 };
 
+// What log/datasets/rerun_marks.h keeps of an array's steps along one axis, from level 7 on.
+struct RerunMarks {
+  RangeSet superseded;  // To be emptied by their next write.
+  RangeSet mixed;       // They have cells of an earlier run than the rest, so cannot be published.
+  // Of the mixed steps that are not superseded: a fingerprint of the cells that were written again.
+  std::map<std::int64_t, std::uint64_t> tallies;
+  std::optional<std::int64_t> from;  // Where it restarted, until it publishes a step from there on.
+
+  bool operator==(const RerunMarks&) const = default;
+};
+
 // What log/datasets/step_rules.h keeps of an array's steps, from level 4 on.
 struct StepMarks {
   RangeSet unwritten;         // Known to hold no cells. Others may hold none either.
@@ -47,8 +58,14 @@ struct StepMarks {
   RangeSet unlabelled;
   // The last few times that it was told to unpublish, by their first steps. Both ascend.
   std::map<std::int64_t, Version> withdrawals;
-  RangeSet superseded;  // From level 7 on. Withdrawn, and to be emptied by their next write.
-  RangeSet redated;     // From level 7 on. As in `ArrayInfo`.
+  std::map<int, RerunMarks> reruns;  // By axis: its order, or the steps of its run.
+  RangeSet redated;                  // From level 7 on. As in `ArrayInfo`.
+
+  const RerunMarks& RerunAlong(int axis) const {
+    static const RerunMarks none;
+    const auto found = reruns.find(axis);
+    return found != reruns.end() ? found->second : none;
+  }
 
   // When a step before `stop` was last withdrawn, or later.
   Version LastWithdrawal(std::int64_t stop) const {

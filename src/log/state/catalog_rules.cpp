@@ -31,9 +31,13 @@ std::int64_t ChargeFor(const ArrayEntry& array) {
   std::int64_t bytes = kEntryOverheadBytes + std::ssize(spec.name) + std::ssize(spec.fill_value) +
                        array.attributes.charge_bytes() +
                        16 * (std::ssize(array.dropped.runs()) + std::ssize(array.published.runs()));
-  for (const RangeSet* marks : {&array.steps.passed_over, &array.steps.unwritten,
-                                &array.steps.rewritten, &array.steps.superseded})
+  for (const RangeSet* marks :
+       {&array.steps.passed_over, &array.steps.unwritten, &array.steps.rewritten})
     bytes += 16 * std::ssize(marks->runs());
+  for (const auto& [axis, marks] : array.steps.reruns) {
+    bytes += 16 * (std::ssize(marks.superseded.runs()) + std::ssize(marks.mixed.runs()) +
+                   std::ssize(marks.tallies));
+  }
   for (const std::string& dim : spec.dims) bytes += 2 * std::ssize(dim);
   if (array.source) bytes += static_cast<std::int64_t>(array.source->ByteSizeLong());
   for (const SecondLayout& layout : array.layouts) {

@@ -64,6 +64,27 @@ Result<std::shared_ptr<const Layout>> DecodeLayout(const ArraySpec& spec, const 
   return std::make_shared<const Layout>(std::move(layout));
 }
 
+void EncodeRerun(int axis, const RerunMarks& marks, pb::RerunMarks& out) {
+  out.set_axis(axis);
+  EncodeRuns(marks.superseded, out.mutable_superseded());
+  EncodeRuns(marks.mixed, out.mutable_mixed());
+  for (const auto& [step, fingerprint] : marks.tallies) {
+    out.add_tallies(step);
+    out.add_tallies(fingerprint);
+  }
+  if (marks.from) out.set_from(*marks.from);
+}
+
+RerunMarks DecodeRerun(const pb::RerunMarks& encoded) {
+  RerunMarks marks;
+  marks.superseded = DecodeRuns(encoded.superseded());
+  marks.mixed = DecodeRuns(encoded.mixed());
+  for (int i = 0; i + 1 < encoded.tallies_size(); i += 2)
+    marks.tallies[static_cast<std::int64_t>(encoded.tallies(i))] = encoded.tallies(i + 1);
+  if (encoded.has_from()) marks.from = encoded.from();
+  return marks;
+}
+
 Result<SecondLayout> Decode(const pb::SecondLayout& encoded, ArraySpec spec,
                             std::int64_t shard_count) {
   spec.chunks.assign(encoded.chunks().begin(), encoded.chunks().end());
@@ -101,7 +122,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   out->set_reverted_at(Raw(entry.reverted_at));
   out->mutable_reached_shape()->Assign(entry.reached_shape.begin(), entry.reached_shape.end());
   out->set_own_window(entry.own_window);
-  EncodeRuns(entry.steps.superseded, out->mutable_superseded());
+  for (const auto& [axis, marks] : entry.steps.reruns) EncodeRerun(axis, marks, *out->add_reruns());
   EncodeRuns(entry.steps.redated, out->mutable_redated());
   out->set_late(entry.steps.late);
   EncodeRuns(entry.steps.unlabelled, out->mutable_unlabelled());
@@ -201,6 +222,12 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
   const pb::Source& source = entry.source();
   if (source.axis() < 0 || source.axis() >= layout->rank)
     return Error(Code::kInvalidArgument, "array '{}' has a malformed source", spec.name);
+  std::map<int, RerunMarks> reruns;
+  for (const pb::RerunMarks& marks : entry.reruns()) {
+    if (marks.axis() < 0 || marks.axis() >= layout->rank)
+      return Error(Code::kInvalidArgument, "array '{}' has malformed marks", spec.name);
+    reruns[marks.axis()] = DecodeRerun(marks);
+  }
   std::map<std::int64_t, Version> withdrawals;
   for (int i = 0; i + 1 < entry.withdrawals_size(); i += 2)
     withdrawals[entry.withdrawals(i)] = static_cast<Version>(entry.withdrawals(i + 1));
@@ -229,7 +256,7 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                 .late = entry.late(),
                 .unlabelled = DecodeRuns(entry.unlabelled()),
                 .withdrawals = std::move(withdrawals),
-                .superseded = DecodeRuns(entry.superseded()),
+                .reruns = std::move(reruns),
                 .redated = DecodeRuns(entry.redated())},
       .window_group = entry.window_group(),
       .own_window = entry.own_window(),

@@ -68,16 +68,51 @@ class Rerunner {
   Task<Status> Restart() {
     next_ = dice_.Between(0, std::min(next_, std::ssize(steps_) - 1));
     while (next_ > 0 && steps_[next_ - 1].is_withdrawn) --next_;
+    restarted_at_ = next_;
     const bool keeps = dice_.Chance(0.2);
     Trace("{}: restarts at step {}, keeping cells: {}", name_, next_, keeps);
     for (PlainStep& step : steps_ | std::views::drop(next_)) {
       step.is_withdrawn = true;
       step.is_superseded = !keeps;
     }
+    co_return co_await Unpublish(keeps);
+  }
+
+  Task<Status> Unpublish(bool keeps) {
     Transaction change;
     for (const auto& reader : readers_)
       change.edits.emplace_back(edit::Unpublish{Raw(reader->array_id()), next_, keeps});
     co_return (co_await Commit(client_, change)).status();
+  }
+
+  Task<Status> WriteCell(std::size_t variable, std::int64_t at, std::int64_t x, char cell) {
+    steps_[at].cells.at(variable)[x] = cell;
+    const Transaction change{.writes = {{Raw(readers_[variable]->array_id()),
+                                         {{at, at + 1}, {x, x + 1}},
+                                         std::as_bytes(std::span(&cell, 1))}}};
+    co_return (co_await Commit(client_, change)).status();
+  }
+
+  // A second unpublish may be a slow rank's, so it loses no cell. It may be a second crash, so the
+  // step cannot be published until all of it is written again.
+  Task<Status> CrashAgain(std::int64_t at) {
+    ++witness_.outcomes["steps withdrawn twice"];
+    steps_[at].cells = PlainStep().cells;
+    for (std::size_t variable = 0; variable < readers_.size(); ++variable)
+      UPWELL_CO_TRY(co_await WriteCell(variable, at, dice_.Between(0, kStepWidth - 1), '+'));
+    UPWELL_CO_TRY(co_await Unpublish(/*keeps=*/false));
+    for (std::size_t variable = 0; variable < readers_.size(); ++variable) {
+      const std::int64_t first = dice_.Between(0, kStepWidth - 1);
+      for (std::int64_t i = 0; i < kStepWidth; ++i) {
+        if (i == kStepWidth - 1) {
+          UPWELL_CO_TRY(co_await Compare());
+          UPWELL_CO_TRY(co_await TryToPublishMixed(at, {}));
+        }
+        UPWELL_CO_TRY(co_await WriteCell(variable, at, (first + i) % kStepWidth, '-'));
+      }
+    }
+    steps_[at].is_superseded = false;
+    co_return Status();
   }
 
   Result<std::int64_t> Place(std::int64_t time) const {
@@ -104,6 +139,10 @@ class Rerunner {
     if (step.is_dropped) ++witness_.outcomes["freed steps written again"];
     if (step.is_superseded && !step.is_dropped && dice_.Chance(0.3))
       UPWELL_CO_TRY(co_await TryToMix(at));
+    if (step.is_superseded && !step.is_dropped && at == restarted_at_ && next_ == at &&
+        dice_.Chance(0.3)) {
+      UPWELL_CO_TRY(co_await CrashAgain(at));
+    }
     // A variable may be left out unless it has cells that are superseded.
     const std::size_t written = step.is_superseded && !step.is_dropped ? 2 : dice_.Between(1, 2);
     const bool is_emptied = step.is_superseded || step.is_dropped;
@@ -137,9 +176,13 @@ class Rerunner {
 
   Task<Status> TryToMix(std::int64_t at) {
     const std::string cell = "!";
-    Transaction change{.writes = {{Raw(readers_[0]->array_id()),
-                                   {{at, at + 1}, {0, 1}},
-                                   std::as_bytes(std::span(cell))}}};
+    const Transaction change{.writes = {{Raw(readers_[0]->array_id()),
+                                         {{at, at + 1}, {0, 1}},
+                                         std::as_bytes(std::span(cell))}}};
+    co_return co_await TryToPublishMixed(at, change);
+  }
+
+  Task<Status> TryToPublishMixed(std::int64_t at, Transaction change) {
     for (const auto& reader : readers_)
       change.edits.emplace_back(edit::Publish{Raw(reader->array_id()), at});
     const Status status = (co_await Commit(client_, change)).status();
@@ -176,6 +219,7 @@ class Rerunner {
   std::vector<std::shared_ptr<Reader>> readers_;
   std::vector<PlainStep> steps_;
   std::int64_t next_ = 0;  // No later step is published.
+  std::int64_t restarted_at_ = -1;
   int writes_ = 0;
 };
 

@@ -109,6 +109,19 @@ class RecordMaker {
     steps.set_stop(Mostly(Below(9)));
   }
 
+  void MakeUnpublish(pb::Edit::Steps& steps) {
+    MakeSteps(steps);
+    if (state_.level < Level::kRelease07) return;
+    steps.set_supersedes(Below(4) > 0);
+    if (Below(3) > 0) return;
+    steps.mutable_rerun()->set_axis(Mostly(static_cast<int>(Below(2))));
+    steps.set_marked_from(Mostly(Below(8)));
+    for (int bound = 0; bound < 2; ++bound) {
+      steps.mutable_rerun()->add_superseded(Mostly(Below(8)));
+      steps.mutable_rerun()->add_mixed(Mostly(Below(8)));
+    }
+  }
+
   void MakeClaim(pb::Edit::LayoutClaim& claim) {
     claim.set_layout(Array());
     const auto copy = state_.catalog->Find(ArrayId{claim.layout()});
@@ -196,7 +209,7 @@ class RecordMaker {
         edit.mutable_take()->set_relabels(Below(2) == 0);
         return edit.mutable_take()->set_array(Array());
       case pb::Edit::kUnpublish:
-        return MakeSteps(*edit.mutable_unpublish());
+        return MakeUnpublish(*edit.mutable_unpublish());
       case pb::Edit::kRetain:
         edit.mutable_retain()->set_is_own(Below(2) == 0);
         edit.mutable_retain()->set_steps(Mostly(Below(9)));
