@@ -4,6 +4,7 @@
 
 #include "client/write/write.h"
 #include "node/node.h"
+#include "recovery/recovery.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
 #include "wire/peer_methods.h"
@@ -348,13 +349,97 @@ TEST_F(OldDiskOfASite, KeepsANewClusterFromBeingFounded) {
   EXPECT_EQ(empty.last_batch(), 0);
 }
 
-TEST_F(OldDiskOfASite, IsWarnedOfInAClusterThatIsUpgradedNodeByNode) {
-  cluster_.log.is_run_by_upwell = false;
-  for (Machine& machine : cluster_.machines) {
-    cluster_.Kill(machine, 1ms);
-    scenario_.world.RunFor(2s);
+// A cluster that an earlier release founded on such an etcd.
+class EtcdOfASite : public OldDiskOfASite {
+ protected:
+  EtcdOfASite() {
+    cluster_.log.is_run_by_upwell = false;
+    for (Machine& machine : cluster_.machines) {
+      cluster_.Kill(machine, 1ms);
+      scenario_.world.RunFor(2s);
+      scenario_.AwaitWhole();
+    }
+  }
+
+  // The nodes stop on the old log, so the operator recovers onto `upwell etcd`.
+  void GoBackAndRecover(const SimLogStore::Contents& old) {
+    for (Machine& machine : cluster_.machines) cluster_.PowerOff(machine, 1s);
+    cluster_.log.Restore(old);
+    scenario_.world.RunFor(10s);
+    ExpectNoAnswerFrom(cluster_.machines[0]);
+    for (Machine& machine : cluster_.machines) Stop(machine);
+    scenario_.world.RunFor(5s);
+    cluster_.log.Restore({});
+    cluster_.log.is_run_by_upwell = true;
+    cluster_.has_pulsed = false;
+    World& world = scenario_.world;
+    const auto recovery = world.Run(RecoverLog(world.runtime(), cluster_.log, cluster_.archive));
+    ASSERT_EQ(recovery.status().message(), "");
+    for (Machine& machine : cluster_.machines) machine.dead = false;
+    cluster_.StartAll();
+    world.RunFor(30s);
+  }
+};
+
+TEST_F(EtcdOfASite, LosesNoAcknowledgedWriteToAnOldDisk) {
+  const SimLogStore::Contents old = LogAfterAPulse();
+  ASSERT_EQ(Create().message(), "");
+  ASSERT_EQ(scenario_.Await(scenario_.Write(user_, scenario_.whole_step)).message(), "");
+  GoBackAndRecover(old);
+  EXPECT_EQ(LookUpAt(cluster_.machines[0]), Code::kOk);
+  User& reader = scenario_.AddUser("reader");
+  EXPECT_EQ(scenario_.Await(scenario_.Read(reader, scenario_.whole_step)).message(), "");
+  EXPECT_EQ(scenario_.testbed.witness.Verdict().value_or(Violation{}).detail, "");
+}
+
+TEST_F(EtcdOfASite, ShowsNoCommitThatAnOldDiskCouldUndo) {
+  const SimLogStore::Contents old = LogAfterAPulse();
+  const auto commit = [](Client& client) -> Task<Status> {
+    const Transaction edit{.edits = {edit::CreateGroup{"new"}}};
+    co_return (co_await Commit(client, edit)).status();
+  };
+  std::ignore = Scenario::Start(user_, commit(*user_.client));
+  for (int tries = 0; LookUpAt(Other()) != Code::kOk; ++tries) ASSERT_LT(tries, 1000);
+  user_.process.Pause();
+  GoBackAndRecover(old);
+  EXPECT_EQ(LookUpAt(cluster_.machines[0]), Code::kOk);
+}
+
+TEST_F(EtcdOfASite, TakesNoCommitWhileTheArchiveIsAway) {
+  ASSERT_EQ(scenario_.Await(scenario_.Write(user_, scenario_.whole_step)).message(), "");
+  cluster_.archive.conditions.away = true;
+  const Status refusal = Create();
+  EXPECT_EQ(refusal.code(), Code::kUnavailable);
+  EXPECT_THAT(refusal.message(), testing::HasSubstr("not run by `upwell etcd`"));
+  EXPECT_EQ(LookUpAt(Other()), Code::kNotFound);
+  EXPECT_EQ(scenario_.Await(scenario_.Read(user_, scenario_.whole_step)).message(), "");
+  cluster_.archive.conditions.away = false;
+  EXPECT_EQ(Create().message(), "");
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(EtcdOfASite, NeedsNoFlushOnceItsMembersReport) {
+  cluster_.log.is_run_by_upwell = true;
+  scenario_.world.RunFor(2 * Scenario::Nodes(4).checkpoint_interval);
+  cluster_.archive.conditions.away = true;
+  EXPECT_EQ(Create().message(), "");
+}
+
+TEST_F(EtcdOfASite, KeepsItsPromisesWhileCommittersDie) {
+  scenario_.KeepReading(scenario_.AddUser("reader"), scenario_.whole_step, 50ms);
+  for (int round = 0; round < 8; ++round) {
+    Machine& committer = scenario_.Committer();
+    const Future<Status> write = scenario_.Write(user_, scenario_.whole_step);
+    scenario_.world.RunFor(round * 15ms);
+    cluster_.Kill(committer, 3s);
+    EXPECT_EQ(scenario_.Await(write).message(), "") << round;
+    scenario_.world.RunFor(5s);
     scenario_.AwaitWhole();
   }
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(EtcdOfASite, IsWarnedOfInAClusterThatIsUpgradedNodeByNode) {
   EXPECT_EQ(Create().message(), "");
   const std::string address = scenario_.Committer().address;
   const auto status = scenario_.world.Run(

@@ -2,6 +2,7 @@
 
 #include "base/sabotage.h"
 #include "base/status.h"
+#include "node/member/own_etcd.h"
 
 namespace upwell {
 
@@ -11,7 +12,19 @@ LogBookmark::Backing BookmarkWaits::Backing() const {
           std::bind_front(&PulseKeeper::Want, &pulse_)};
 }
 
+// Its members may be upgraded after the nodes, and only then leave a report.
+Task<> BookmarkWaits::AskWhoRunsEtcd() {
+  for (;;) {
+    const Result<bool> is_ours = co_await log_store_.IsRunByUpwell();
+    if (is_ours.ok() && *is_ours) break;
+    co_await Sleep(is_ours.ok() ? options_.checkpoint_interval : options_.failure_timeout / 4);
+  }
+  unwitnessed_.NoteEtcdIsUpwells();
+}
+
 Task<> BookmarkWaits::Run() {
+  Scope asking;
+  asking.Spawn(AskWhoRunsEtcd());
   for (;;) {
     const Version commit = unwitnessed_.last();
     co_await Sleep(options_.failure_timeout);
@@ -22,7 +35,9 @@ Task<> BookmarkWaits::Run() {
 }
 
 Task<Status> BookmarkWaits::Foresee() {
-  if (MayGetSpareBookmark(log_.state(), Backing()) || Sabotaged("commit-unwitnessed"))
+  const bool needs_flush = unwitnessed_.NeedsFlush();
+  if ((!needs_flush && MayGetSpareBookmark(log_.state(), Backing())) ||
+      Sabotaged("commit-unwitnessed"))
     co_return Status();
   Status archive;
   Scope looking;
@@ -33,6 +48,10 @@ Task<Status> BookmarkWaits::Foresee() {
   if (archive.ok()) archive = pulse_.trouble();
   // A change that frees room may be what a full archive needs.
   if (archive.ok() || archive.code() == Code::kNoSpace) co_return Status();
+  if (needs_flush) {
+    co_return Error(Code::kUnavailable, "{}, and the archive is away: {}", kEtcdIsNotUpwells,
+                    archive.message());
+  }
   co_return Error(Code::kUnavailable,
                   "too few machines are up to note a commit, and the archive cannot stand in for "
                   "them: {}",
@@ -40,6 +59,7 @@ Task<Status> BookmarkWaits::Foresee() {
 }
 
 Task<Status> BookmarkWaits::AwaitSynced(Version commit) {
+  if (unwitnessed_.NeedsFlush()) checkpointer_.Want(commit);
   // A commit that is sent again must not wait for yet another pulse.
   const bool needs_backing = log_.state().pulse < commit;
   const std::pair key(log_.state().last_batch, needs_backing);
@@ -53,6 +73,19 @@ Task<Status> BookmarkWaits::AwaitSynced(Version commit) {
                     "too few machines have noted it, so it may yet be undone, and the archive "
                     "cannot stand in for them: {}",
                     pulse_.trouble().message());
+  }
+  if (unwitnessed_.NeedsFlush()) co_return co_await AwaitFlushed(commit);
+  co_return Status();
+}
+
+// If such an etcd drops the log's end, the nodes stop, and a recovery has only what was flushed.
+Task<Status> BookmarkWaits::AwaitFlushed(Version commit) {
+  for (const MonotonicTime end = Now() + options_.failure_timeout;
+       unwitnessed_.NeedsFlush() && !checkpointer_.Flushed(commit);) {
+    if (!co_await log_.NextBatch(end)) {
+      co_return Error(Code::kUnavailable, "{}, and the archive does not have this one yet",
+                      kEtcdIsNotUpwells);
+    }
   }
   co_return Status();
 }

@@ -3,6 +3,7 @@
 
 #include "base/single_flight.h"
 #include "node/archive/pulse_keeper.h"
+#include "node/committer/checkpointer.h"
 #include "node/member/attendance.h"
 #include "node/replica/log_bookmark.h"
 #include "node/replica/unwitnessed.h"
@@ -15,13 +16,16 @@ namespace upwell {
 class BookmarkWaits {
  public:
   BookmarkWaits(const LogView& log, const NodeOptions& options, LogBookmark& bookmark,
-                Attendance& attendance, PulseKeeper& pulse, Unwitnessed& unwitnessed)
+                Attendance& attendance, PulseKeeper& pulse, Unwitnessed& unwitnessed,
+                Checkpointer& checkpointer, LogStore& log_store)
       : log_(log),
         options_(options),
         bookmark_(bookmark),
         attendance_(attendance),
         pulse_(pulse),
-        unwitnessed_(unwitnessed) {}
+        unwitnessed_(unwitnessed),
+        checkpointer_(checkpointer),
+        log_store_(log_store) {}
 
   // Has commits witnessed that nobody waits for, as after a restart. Otherwise they would hold up
   // their readers once a machine fails while the archive is away.
@@ -29,7 +33,8 @@ class BookmarkWaits {
 
   // Fails if a commit would wait in vain. So would those who read its cells.
   Task<Status> Foresee();
-  // See `LogBookmark`. Fails with kUnavailable if it needs a pulse, and the archive takes none.
+  // See `LogBookmark`. Fails with kUnavailable if it needs a pulse, and the archive takes none. On
+  // a site's own etcd it also waits for a flush, and fails if that takes long. Then ask again.
   Task<Status> AwaitSynced(Version commit);
   Task<Status> AwaitEarlierCommits();
   // Whose bookmarks a commit needs, while the archive takes no pulse.
@@ -37,6 +42,8 @@ class BookmarkWaits {
 
  private:
   LogBookmark::Backing Backing() const;
+  Task<> AskWhoRunsEtcd();
+  Task<Status> AwaitFlushed(Version commit);
   Task<bool> Await(bool needs_backing);
 
   const LogView& log_;
@@ -45,6 +52,8 @@ class BookmarkWaits {
   Attendance& attendance_;
   PulseKeeper& pulse_;
   Unwitnessed& unwitnessed_;
+  Checkpointer& checkpointer_;
+  LogStore& log_store_;
   SingleFlight<std::pair<std::uint64_t, bool>, bool> waits_;
   SingleFlight<bool, Status> looks_;
 };

@@ -8,7 +8,7 @@
 namespace upwell {
 
 inline constexpr std::string_view kEtcdIsNotUpwells =
-    "etcd is not run by `upwell etcd`, so one member's old disk could lose acknowledged writes";
+    "etcd is not run by `upwell etcd`, so only the archive keeps a write safe from one old disk";
 
 // For a log that is about to begin. Members say who runs them a moment after they start, so it
 // fails with kInvalidArgument only after half a minute.

@@ -1,5 +1,6 @@
 #include "node/replica/unwitnessed.h"
 
+#include "base/sabotage.h"
 #include "log/apply/edits.h"
 
 namespace upwell {
@@ -19,6 +20,7 @@ void Unwitnessed::OnSnapshot() {
   const LogState& state = log_.state();
   catalog_ = state.catalog;
   commits_ = {{Version{1}, state.version, state.last_batch, nullptr}};
+  noted_ = {};
   NoteWitnessed(state.pulse);
 }
 
@@ -33,11 +35,25 @@ void Unwitnessed::OnRecord(const AppliedRecord& applied) {
     commits_.back().batch = state.last_batch;
   } else if (applied.record.pulse().position() != 0) {
     NoteWitnessed(state.pulse);
+  } else if (applied.record.has_recoverable() && NeedsFlush()) {
+    NoteWitnessed(noted_);
   }
   catalog_ = state.catalog;
 }
 
+void Unwitnessed::NoteEtcdIsUpwells() {
+  is_etcd_upwells_ = true;
+  NoteWitnessed(noted_);
+}
+
+bool Unwitnessed::NeedsFlush() const {
+  return !is_etcd_upwells_ && log_.state().level >= Level::kRelease07 &&
+         !Sabotaged("trust-any-etcd");
+}
+
 void Unwitnessed::NoteWitnessed(Version through) {
+  noted_ = std::max(noted_, through);
+  if (NeedsFlush()) through = std::min(noted_, log_.state().recoverable);
   if (commits_.empty() || through < witnessed()) return;
   while (!commits_.empty() && commits_.front().last <= through) commits_.pop_front();
   if (!commits_.empty())

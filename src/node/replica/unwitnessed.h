@@ -10,7 +10,8 @@
 
 namespace upwell {
 
-// A commit is witnessed once it has the spare bookmark or a pulse. See `SureBookmarks`.
+// A commit is witnessed once it has the spare bookmark or a pulse. See `SureBookmarks`. An etcd
+// that a site runs itself may drop it all the same, so there it must also have been flushed.
 class Unwitnessed {
  public:
   explicit Unwitnessed(const LogView& log) : log_(log) {}
@@ -20,6 +21,10 @@ class Unwitnessed {
   void OnRecord(const AppliedRecord& applied);
 
   void NoteWitnessed(Version through);
+  // Until then, etcd is taken for a site's own.
+  void NoteEtcdIsUpwells();
+  // Not amid an upgrade, since an older committer would not hurry with the flush.
+  bool NeedsFlush() const;
 
   // No commit is listed up to this version, which is the log's end if none is listed at all.
   Version witnessed() const;
@@ -38,6 +43,8 @@ class Unwitnessed {
   };
 
   const LogView& log_;
+  bool is_etcd_upwells_ = false;
+  Version noted_{};  // The latest that `NoteWitnessed` was told.
   std::deque<Commits> commits_;
   std::shared_ptr<const Catalog> catalog_;  // As of the last record.
   mutable Signal shrunk_;
