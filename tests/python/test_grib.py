@@ -168,13 +168,19 @@ def test_a_mean_that_names_no_product_takes_means_once_it_does(store, name, writ
     assert load(later, append=True).t[:, 0, 0].values.tolist() == [0, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
-def test_a_plain_field_is_not_appended_to_a_mean_that_names_no_product(store, name, write, load):
-    load(write("mean", (1, _mars("em") | {"day": 6})), dim="time")
+@pytest.mark.parametrize(("kind", "product"), [("em", "em"), ("an", "value")])
+def test_a_plain_field_is_appended_only_to_what_says_that_it_is_plain(
+    store, name, write, load, kind, product
+):
+    load(write("first", (1, _mars(kind) | {"day": 6})), dim="time")
     del store[name]["t"].attrs["GRIB_product"]  # As 0.5.0 imported it.
-    with contextlib.suppress(ValueError):
-        load(write("plain", (2, _mars("fc") | {"day": 7})), append=True)
-    assert store[name]["t"][:, 0, 0].tolist() == [1]
+    plain = write("plain", (2, _mars("fc") | {"day": 7}))
+    with pytest.raises(ValueError, match=r"GRIB_product 'value'.* does not say whether"):
+        load(plain, append=True)
+    store[name]["t"].attrs["GRIB_product"] = product
+    with pytest.raises(ValueError, match="with em") if kind == "em" else contextlib.nullcontext():
+        load(plain, append=True)
+    assert store[name]["t"][:, 0, 0].tolist() == ([1] if kind == "em" else [1, 2])
 
 
 def test_both_sums_of_gfs_are_appended_from_its_first_hours_on(write, load):

@@ -117,11 +117,6 @@ def _check_same_kind(new: Mapping[str, Any], file: str, stored: Array) -> None:
     """A name tells kinds apart only within one import."""
     if "GRIB_stepType" not in (old := dict(stored.attrs)):
         return
-    if "GRIB_product" not in old and (product := new["GRIB_product"]) != PLAIN_PRODUCT:
-        raise ValueError(
-            f"{file} has the GRIB_product {product!r}, but {stored.name!r} does not say whether it "
-            f"holds a mean, a spread or plain values; if it holds the same, give it that attribute"
-        )
     keys = ["GRIB_typeOfLevel", "GRIB_stepType", "GRIB_variant"]
     keys += sorted(old.keys() & {"GRIB_paramId", "GRIB_product", "GRIB_surfaces"})
     keys += old.keys() & new.keys() & {_NEGATIVE}
@@ -130,6 +125,12 @@ def _check_same_kind(new: Mapping[str, Any], file: str, stored: Array) -> None:
     for key in keys:
         if new.get(key) != old.get(key):
             raise _misfit(stored, f"{key} {new.get(key)}", file, old.get(key))
+    if "GRIB_product" not in old:
+        raise ValueError(
+            f"{file} has the GRIB_product {new['GRIB_product']!r}, but {stored.name!r} does not "
+            "say whether it holds a mean, a spread or plain values; if it holds the same, give it "
+            "that attribute"
+        )
 
 
 class _Builder:
