@@ -7,6 +7,7 @@ import os
 import re
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import numpy as np
@@ -235,28 +236,70 @@ def test_no_late_request_of_a_killed_export_changes_a_finished_store(
     assert outcomes == {False, True}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
-def test_a_killed_exports_late_upload_replaces_no_newer_file(store, name, bucket, monkeypatch):
-    array, target = store.create_array(f"{name}/a", 2, "i4"), f"{bucket}/{name}.nc"
+def amid_an_upload(patch, rival, *, at_its_end):
+    """As `amid_a_write`, for the put of a netCDF file. One in parts is held up before the first
+    of them, or after the last."""
+    real, waiting, is_dead = S3Store.put, [rival], threading.Event()
+
+    def held_up(parts):
+        if at_its_end:
+            yield from parts
+        with ThreadPoolExecutor(1) as other:
+            other.submit(waiting.pop()).result()
+        if at_its_end:
+            is_dead.set()
+        yield from parts
+
+    def put(s3, path, data, **options):
+        if is_dead.is_set():
+            raise Killed
+        if waiting and path.endswith(".nc") and not rivals:
+            rivals.append(rival)
+            data = b"".join(held_up(iter([data]))) if isinstance(data, bytes) else held_up(data)
+        return real(s3, path, data, **options)
+
+    rivals = []
+    patch.setattr(S3Store, "put", put)
+
+
+@pytest.mark.parametrize(
+    ("cells", "at_its_end", "is_changed_back", "is_refused"),
+    [(2, True, False, False), (2, True, True, True), (2**21, False, False, False),
+     (2**21, True, False, True)],
+)  # fmt: skip
+def test_an_overtaken_exports_late_upload_replaces_no_newer_file(
+    store, name, bucket, monkeypatch, cells, at_its_end, is_changed_back, is_refused
+):
+    array, target = store.create_array(f"{name}/a", cells, "i4"), f"{bucket}/{name}.nc"
+
+    def export(seed):
+        array[:] = np.random.default_rng(seed).integers(2**31, size=cells)
+        upwell.export_files(store[name], target, replace=True, workers=1)
+        return Bucket(target).get("")[0]
 
     def rival():
-        array[:] = 2
-        upwell.export_files(store[name], target)
-        files.append(Bucket(target).get(""))
+        try:
+            files.append(export(0 if is_changed_back else 2))
+        except FileExistsError as error:
+            refusals.append(str(error))
 
-    array[:], files = 1, []
+    files, refusals = [export(0)], []
     on_other_machines(monkeypatch, silent=True)
-    with monkeypatch.context() as patch, contextlib.suppress(Killed, OSError):
-        amid_a_write(patch, 0, rival)
-        upwell.export_files(store[name], target)
-    assert Bucket(target).get("") == files[0]
+    with monkeypatch.context() as patch, pytest.raises((Killed, OSError)):
+        amid_an_upload(patch, rival, at_its_end=at_its_end)
+        export(1)
+    assert (len(refusals), len(files)) == ((1, 1) if is_refused else (0, 2))
+    for refusal in refusals:
+        Bucket(re.search(r"delete (\S+)", refusal)[1]).delete([""])
+        files.append(export(3))
+    assert Bucket(target).get("")[0] == files[-1] != files[0]
 
 
 def test_a_large_file_fits_the_parts_of_one_upload(bucket, tmp_path):
     (file := tmp_path / "holes").touch()
     os.truncate(file, size_bytes := 200 << 30)
     with mock.patch.object(place := Bucket(f"{bucket}/large.nc"), "_s3") as s3:
-        place.put("", file)
+        place.upload("", file)
     file.unlink()
     assert 10_000 * s3.put.call_args.kwargs.get("chunk_size", 5 << 20) >= size_bytes
 

@@ -44,9 +44,7 @@ class _Cells(ObjectStore[S3Store]):
         return key.removeprefix(self._bucket.prefix).lstrip("/")
 
     async def set(self, key: str, value: Buffer) -> None:
-        put = self._threads.submit(
-            self._bucket.put_fenced, self._inner(key), value.as_buffer_like()
-        )
+        put = self._threads.submit(self._bucket.put, self._inner(key), value.as_buffer_like())
         await asyncio.wrap_future(put)
 
     async def delete(self, key: str) -> None:
@@ -73,7 +71,7 @@ class Bucket:
             )
         self.root = StorePath(_Cells(self._s3, self), self.prefix)
         self.fence: Fence = contextlib.nullcontext
-        # It stands round the fence of each deletion and each put of bytes.
+        # It stands round the fence of each deletion and each put.
         self.announced: Callable[[list[Write]], AbstractContextManager[Any]] = (
             contextlib.nullcontext
         )
@@ -116,23 +114,32 @@ class Bucket:
             return bytes(found.bytes()), tag
         return None
 
-    def put_fenced(self, key: str, data: Any) -> None:
-        """It replaces only what was there while the claim held, however long it is under way."""
+    def put(self, key: str, data: Any) -> str:
+        """It replaces only what was there while the claim held, however long it is under way.
+        Gives the new tag."""
         path = self._path(key)
         for tries_left in reversed(range(_MAX_TRIES)):
             mode: Any = {"e_tag": tag} if (tag := self.tag(key)) else "create"
             passing = _CONFLICTS if tries_left else ()
             with self.announced([(key, tag)]), self.fence(), contextlib.suppress(*passing):
-                self._s3.put(path, data, mode=mode, use_multipart=False)
-                return
+                return str(self._s3.put(path, data, mode=mode, use_multipart=False)["e_tag"])
+        raise AssertionError("the last try suppresses nothing")
 
-    def put(self, key: str, data: bytes | Path) -> None:
-        if not isinstance(data, Path):
-            self.put_fenced(key, data)
-            return
-        part_bytes = max(_LEAST_PART_BYTES, data.stat().st_size // _MAX_PARTS + 1)
-        with self.fence():
-            self._s3.put(self._path(key), data, chunk_size=part_bytes)
+    def upload(self, key: str, file: Path) -> str:
+        """Gives the new tag. An upload in parts can have no condition. But it changes nothing
+        before its last part, so only that is announced and fenced."""
+        if (size_bytes := file.stat().st_size) <= _LEAST_PART_BYTES:
+            return self.put(key, file.read_bytes())
+        part_bytes = max(_LEAST_PART_BYTES, size_bytes // _MAX_PARTS + 1)
+
+        def parts() -> Iterator[bytes]:
+            yield from iter(lambda: source.read(part_bytes), b"")
+            with ThreadPoolExecutor(1) as other:  # obstore's own thread may make no request.
+                for guard in (self.announced([(key, None)]), self.fence()):
+                    other.submit(ending.enter_context, guard).result()
+
+        with file.open("rb") as source, contextlib.ExitStack() as ending:
+            return str(self._s3.put(self._path(key), parts(), chunk_size=part_bytes)["e_tag"])
 
     def swap(self, key: str, tag: str | None, data: bytes) -> str | None:
         """Puts it only if the object has that tag, or for None is missing. Gives the new tag."""

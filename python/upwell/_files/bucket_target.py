@@ -45,6 +45,22 @@ def _beside(target: Bucket, suffix: str) -> str:
     return f"{folder}/.{name}.{suffix}"
 
 
+def _lists_of_file(target: Bucket) -> Bucket:
+    """Where the uploads of a file are announced. A store has its lists inside it."""
+    return Bucket(_beside(target, "claims"))
+
+
+def _check_harmless(
+    target: Bucket, lists: Bucket, earlier: Announcements, may_harm: Callable[[Write], bool]
+) -> None:
+    for key, writes in earlier.unended.items():
+        if any(map(may_harm, writes)):
+            raise FileExistsError(
+                f"a program on another machine stopped amid a write to {target}, and may wake; "
+                f"once it is gone for good, delete {lists}/{key} and export again"
+            )
+
+
 def _reopen(target: Bucket, slot: BucketSlot) -> None:
     """Stops a rival, and makes its store an unfinished one, which the next export will compare."""
     while (text := slot.read()) is not None and not slot.swap(text, None):
@@ -59,13 +75,14 @@ def claimed(target: Bucket, is_store: bool) -> Iterator[None]:
     """No write may be under way when the block ends."""
     slot = target.slot(STORE_CLAIM) if is_store else BucketSlot(_beside(target, "claim"))
     with Claim(slot, "program", target) as claim:
-        target.fence = claim.fence
+        target.fence, lists = claim.fence, target if is_store else _lists_of_file(target)
         try:
-            with announcing(target, claim) if is_store else contextlib.nullcontext():
+            with announcing(lists, claim):
+                target.announced = lists.announced
                 yield
             claim.renew()
         finally:
-            target.fence = contextlib.nullcontext
+            target.fence, target.announced = contextlib.nullcontext, contextlib.nullcontext
             if claim.may_have_strayed():
                 _reopen(target, slot)
 
@@ -78,10 +95,15 @@ def write_netcdf(
     window: int,
     check: Callable[[], None],
 ) -> Generator[int, None, None]:
+    """Raises if an earlier holder's upload could still replace the file."""
+    earlier = Announcements(lists := _lists_of_file(target))
+    _check_harmless(target, lists, earlier, lambda write: write[1] is None)
     with tempfile.TemporaryDirectory(prefix="upwell-") as work:
         yield from netcdf_target.write(Path(work), root, arrays, pool, window)
         check()
-        target.put("", Path(work, "data"))
+        tag = target.upload("", Path(work, "data"))
+    _check_harmless(target, lists, earlier, lambda write: write[1] == tag)  # The same bytes.
+    earlier.forget()
 
 
 def _clear(place: Bucket) -> None:
@@ -105,12 +127,7 @@ def _check_out_of_reach(target: Bucket, earlier: Announcements, documents: Colle
         is_document = key.rpartition("/")[2] in METADATA_FILES
         return key != _MARK and key not in documents and (is_document or target.tag(key) == tag)
 
-    for key, writes in earlier.unended.items():
-        if any(map(may_harm, writes)):
-            raise FileExistsError(
-                f"a program on another machine stopped amid a write to {target}, and may wake; "
-                f"once it is gone for good, delete {target}/{key} and export again"
-            )
+    _check_harmless(target, target, earlier, may_harm)
 
 
 def write_zarr(
