@@ -4,6 +4,7 @@
 #include "bindings.h"
 #include "blocking.h"
 #include "cells.h"
+#include "grid/packed_fill.h"
 #include "grid/reference.h"
 #include "grid/rounding.h"
 #include "grid/spec.h"
@@ -33,6 +34,8 @@ void BindInfo(nb::module_& module) {
       .def_rw("attributes", &ArraySpec::attributes);
 
   module.def("complete_spec", [](const ArraySpec& spec) { return Check(CompleteSpec(spec)); });
+  module.def("check_may_be_unwritten",
+             [](const ArraySpec& spec) { Check(CheckMayBeUnwritten(spec)); });
   module.def("round_in_place",
              [](const ArraySpec& spec, nb::handle cells) { Rounding(spec).Apply(BytesOf(cells)); });
 

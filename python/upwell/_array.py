@@ -257,7 +257,7 @@ class Array:
                     f"{self._last_name!r} has {self.ndim} dimensions, not {len(whole)}"
                 )
             lengths = dict(zip(self.dims, whole, strict=True)) | lengths
-        commit(self._session, lambda draft: draft.resize(draft.info(self._native), lengths))
+        commit(self._session, lambda draft: draft.grow_unwritten(draft.info(self._native), lengths))
 
     def append(self, value: Any) -> range:
         """Adds and publishes one or more steps, atomically, and returns their indices. After

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from upwell import _native
+from upwell import _attributes, _native
 from upwell._indexing import Grid, Plan, Planner, plan_numpy
 from upwell._keys import CHECKED_ATTEMPTS
 from upwell._labels import LabelChecks
@@ -68,6 +68,7 @@ class Draft:
         self._attempt = attempt
         self._infos: dict[int, _native.ArrayInfo] = {}
         self._handles: list[_native.Array] = []
+        self.judged_times: set[int] = set()  # The arrays whose new exact times have been noted.
         self._resized: dict[int, tuple[int, ...]] = {}
         # By array and axis, where an append ends among withdrawn steps.
         self._restart_stops: dict[tuple[int, int], int] = {}
@@ -235,6 +236,13 @@ class Draft:
         self._resized[info.id] = tuple(map(wanted.get, dims, self.shape(info)))
         self.edits.resize(info.id, [wanted.get(dim, -1) for dim in dims])
 
+    def grow_unwritten(self, info: _native.ArrayInfo, lengths: Mapping[str, int]) -> None:
+        """A resize that a user has asked for, whose new cells may stay as they are."""
+        before = self.shape(info)
+        self.resize(info, lengths)
+        if self.shape(info) != before:
+            _native.check_may_be_unwritten(info.spec)
+
     def append(
         self,
         session: Session,
@@ -263,6 +271,12 @@ class Draft:
             raise ValueError(f"every array must get as many steps along {dim!r}, but got {counts}")
         given = {array: None if isinstance(c, Promised) else c for array, c in cells.items()}
         check_write_size(sum(c.nbytes for c in given.values() if c is not None), "append less")
+        for array in given.keys() - self.judged_times:
+            is_rough = _attributes.note(infos[array].spec.attributes, "rough")
+            if is_rough and infos[array].spec.name.rpartition("/")[2] == dim:
+                from upwell._exact_times import note_appended  # It reads through an `Array`.
+
+                note_appended(session, self, infos[array], values[array], cells[array])
         count = max(counts.values())
         ranges = _native.GroupSteps.append(
             runs, session.writer(), self.edits, count, given, publish, repeat_labels, self.upserts

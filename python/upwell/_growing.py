@@ -6,7 +6,6 @@ from typing import Any
 from upwell import _attributes, _native
 from upwell._catalog import Contents, join, parent_of
 from upwell._commit import Draft
-from upwell._files.packing import FACTORS
 from upwell._fills import MARKER_KEYS, fill_means_missing, is_hand_made
 from upwell._runs import runs_along
 from upwell._session import Session
@@ -127,14 +126,8 @@ def _check_labelled(contents: Contents, dim: str, bare: Mapping[str, _native.Arr
 
 
 def _check_may_be_unwritten(bare: Mapping[str, _native.ArrayInfo]) -> None:
-    """A file's packing may use every count, so none can be taken for a marker unasked."""
-    for name, info in bare.items():
-        is_packed = info.spec.attributes.keys() & FACTORS and not is_hand_made(info.spec)
-        if is_packed and not fill_means_missing(info.spec):
-            raise ValueError(
-                f"{name!r} is packed with no marker, so its unwritten cells would read as values; "
-                "append its steps, or first set its attribute _FillValue to its fill_value"
-            )
+    for info in bare.values():
+        _native.check_may_be_unwritten(info.spec)
 
 
 def grow(

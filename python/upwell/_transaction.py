@@ -89,7 +89,7 @@ class Transaction:
         """As `Array.resize` or `Group.resize`."""
         lengths = copy.deepcopy(lengths)
         if isinstance(target, Array):
-            self._add(target, lambda draft, info: draft.resize(info, lengths))
+            self._add(target, lambda draft, info: draft.grow_unwritten(info, lengths))
             return
 
         def build(draft: Draft) -> None:

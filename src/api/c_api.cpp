@@ -7,6 +7,7 @@
 #include "api/dropping.h"
 #include "base/per_thread.h"
 #include "base/sizes.h"
+#include "grid/packed_fill.h"
 #include "grid/reference.h"
 #include "grid/spec.h"
 
@@ -236,7 +237,8 @@ upwell_code upwell_read(const upwell_array* array, const upwell_box* box, const 
 }
 
 upwell_code upwell_resize(const upwell_array* array, const int64_t* shape) {
-  return Report({array, shape}, [&] {
+  return Report({array, shape}, [&]() -> Status {
+    UPWELL_TRY(CheckMayBeUnwritten(array->array.info()->spec));
     return Apply(*array, edit::Resize{array->opened->id, {shape, shape + upwell_rank(array)}});
   });
 }

@@ -15,6 +15,7 @@
 #include "client/write/tickets.h"
 #include "grid/attribute_numbers.h"
 #include "grid/attribute_text.h"
+#include "grid/packed_fill.h"
 #include "log/state/catalog_rules.h"
 #include "log/state/users.h"
 
@@ -282,6 +283,7 @@ upwell_code upwell_transaction_resize(upwell_transaction* transaction, const upw
                                       const int64_t* shape) {
   return Collect(transaction, {array, shape}, [&](Collected& to) -> Status {
     UPWELL_TRY(CheckIsOfCluster(*transaction, array->cluster));
+    UPWELL_TRY(CheckMayBeUnwritten(array->array.info()->spec));
     to.changes.edits.emplace_back(
         edit::Resize{array->opened->id, {shape, shape + upwell_rank(array)}});
     return Status();

@@ -12,6 +12,7 @@
 #include "grid/defaults.h"
 #include "grid/dtype.h"
 #include "grid/land.h"
+#include "grid/packed_fill.h"
 #include "grid/reference.h"
 #include "grid/rounding.h"
 
@@ -102,6 +103,10 @@ Status CheckPartition(const ArraySpec& spec) {
 Status Complete(ArraySpec& spec) {
   UPWELL_TRY(CheckShape(spec));
   UPWELL_LET(fill, DefaultFillOf(spec.dtype));
+  if (spec.fill_value.empty() && IsHandMade(spec) && IsBarePacking(spec.attributes, spec.dtype)) {
+    UPWELL_LET(marker, FillOfBarePacking(spec));
+    spec.fill_value = std::move(marker);
+  }
   if (spec.fill_value.empty()) {
     const std::vector<std::string> markers = MarkersOf(spec.attributes, spec.dtype);
     spec.fill_value = markers.empty() || spec.dtype == "bool" ? fill : markers.front();

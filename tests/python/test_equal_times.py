@@ -281,3 +281,39 @@ def test_a_packed_label_matches_only_itself(url, option):
         upwell.to_upwell(line(10.24), url, **option)
     upwell.to_upwell(line(10.2), url, region="auto")
     assert xr.load_dataset(url).t.values.tolist() == [10.1, 10.2]
+
+
+def _time_file(path, days, dtype):
+    time = "time", np.array(days, dtype), {"units": "days since 1950-01-01"}
+    if dtype == "i8":
+        time = (
+            "time",
+            np.array(np.multiply(days, 86400), dtype),
+            {"units": "seconds since 1950-01-01"},
+        )
+    xr.Dataset({"level": ("time", np.full(len(days), 7))}, {"time": time}).to_netcdf(path)
+    return path
+
+
+@pytest.mark.parametrize("way", ["number", "xarray", "together", "appended", "appended to a note"])
+@pytest.mark.parametrize("dtype", ["f8", "i8"])
+def test_an_exact_time_is_not_taken_for_a_float32_however_it_comes(
+    store, name, url, tmp_path, way, dtype
+):
+    day = 28128 + 1 / 128  # It is 00:11:15, and the nearest float32 to 00:10.
+    rough = _time_file(tmp_path / "0.nc", [28127 + 1 / 128, 28128], "f4")
+    exact = _time_file(tmp_path / "1.nc", [day], dtype)
+    if way == "together":
+        upwell.import_files([rough, exact], store, name, dim="time")
+    elif way == "appended":
+        upwell.import_files(rough, store, name)
+    else:
+        upwell.to_upwell(xr.load_dataset(rough), url)
+    if way.startswith("appended"):
+        upwell.import_files(exact, store, name, dim="time", append=True)
+    elif way == "xarray":
+        upwell.to_upwell(xr.load_dataset(exact), url, append_dim="time")
+    elif way != "together":
+        store[name].append({"time": day, "level": 7})
+    times = [pd.to_datetime([f"2027-01-0{at}"]) for at in ("4T00:10", "5T00:10")]
+    assert upsert_each(url, times) == [0, 7, 7, 1]

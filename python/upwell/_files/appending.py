@@ -19,12 +19,14 @@ from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, spool
 from upwell._catalog import HOLDS_KEY, Contents, join, parent_of
 from upwell._commit import Draft, check_write_size, commit
+from upwell._exact_times import misread, note_exact, noted_clock
 from upwell._files import narrowing, netcdf_source, overwrites, ranks, series
+from upwell._files.instants import exact_steps
 from upwell._files.labels import grid_variables
 from upwell._files.packing import FACTORS
 from upwell._files.recoding import Share, coding, counted_with, encoded_as
 from upwell._files.source import Cells, Part, Source
-from upwell._fills import cf_attrs, has_time_units
+from upwell._fills import cf_attrs, has_time_units, markers
 from upwell._growing import append_to_all, declare_steps, runs_holding
 from upwell._native import RangeSet
 from upwell._runs import runs_along
@@ -33,6 +35,7 @@ from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._staging import Staging
 from upwell._steps import all_steps, withdrawn_steps
+from upwell._views.clocks import Clock
 from upwell.errors import ShapeChanged, Unavailable
 
 # Each attempt is lost to another client's append.
@@ -260,8 +263,21 @@ class Append:
         if cells.axis is not None and (cells.parts[0].recoded or cells.parts[0].stacked):
             with contextlib.suppress(ValueError):  # It does not hold them exactly.
                 if share := self._in_stored_encoding(files, path, dim):
-                    return self._filled(share)
+                    steps = self._filled(share)
+                    if not self._would_round(files, share, path, steps):
+                        return steps
         return self._in_joined_encoding(joined, path)
+
+    def _would_round(
+        self, files: Sequence[Source], share: Share, path: str, steps: NDArray[Any]
+    ) -> bool:
+        """A float32 may hold an exact time, and yet stands for a rounder one."""
+        own = share.variable
+        is_label = own.dims == (path.rpartition("/")[2],) and has_time_units(own.attrs)
+        if not (is_label and own.dtype == np.float32 and (clock := Clock.of(own.attrs, own.dtype))):
+            return False
+        exact = steps[exact_steps(files, share.cells.parts, path)]
+        return bool(misread(clock, exact, markers(own.attrs, own.dtype)).size)
 
     def _in_joined_encoding(self, joined: Source, path: str) -> NDArray[Any] | None:
         variable, cells = joined.schema.variables[path], joined.cells[path]
@@ -393,6 +409,7 @@ class Append:
     def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         steps: dict[str, NDArray[Any]] = {}
         kept: set[str] = set()
+        exact: dict[str, NDArray[Any]] = {}
         named = dim or files[0].schema.only_unlimited()
         for given in series.families(files):
             paths = given[0].cells.keys() & self._stored.cells.keys()
@@ -410,6 +427,8 @@ class Append:
                     kept |= {path} if known.tobytes() != cells.tobytes() else set()
                 if path in kept and path in steps:
                     raise ValueError(f"files of different variables differ in {path!r}")
+                if cells is not None and cells.ndim == 1 and path.rpartition("/")[2] == dim:
+                    exact[path] = cells[exact_steps(family, joined.cells[path].parts[1:], path)]
         runs = runs_along(self._around.contents, str(dim))
         held = {
             runs[group].name
@@ -440,6 +459,9 @@ class Append:
             now = self._check_unchanged()
             for info in self._planned_on().values():
                 draft.expect_labels(info)
+            for path, info in infos_by_path(now).items():
+                if path in exact:
+                    note_exact(self.session, draft, info, noted_clock(info.spec), exact[path])
             values = {path or next(iter(now.arrays)): cells for path, cells in steps.items()}
             runs = runs_holding(now, str(dim), values)
             append_to_all(self.session, draft, now, runs, values, may_repeat)

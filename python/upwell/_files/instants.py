@@ -3,14 +3,17 @@
 import contextlib
 from collections.abc import Sequence
 from concurrent.futures import Executor
+from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
+from upwell._exact_times import exact_spans, misread, without_drift
 from upwell._files import times
 from upwell._files.packing import SCALING, unpacked
 from upwell._files.recoding import coding
-from upwell._files.source import Source, read_each
-from upwell._fills import NOT_A_TIME, has_time_units
+from upwell._files.source import Part, Source, read_each
+from upwell._fills import NOT_A_TIME, has_time_units, markers
 from upwell._views.clocks import EXACT_NOTE, ROUGH_NOTE, Clock
 
 # Files that were appended to a series may have counted from any hour. See `Clock.roughened`.
@@ -69,3 +72,31 @@ def have_same_dates(pool: Executor, files: Sequence[Source], paths: Sequence[str
     """Times that cannot be counted contradict nothing."""
     instants = _instants(pool, files, paths) or []
     return all(own == instants[0] for own in instants)
+
+
+def exact_steps(files: Sequence[Source], parts: Sequence[Part], path: str) -> NDArray[np.bool_]:
+    """Which steps of a time never were float32. Each file has one of the `parts`."""
+
+    def is_exact(file: Source) -> bool:
+        own = file.schema.variables[path]
+        if own.dtype.kind != "f" or own.dtype.itemsize > 4:
+            return not own.notes.get(ROUGH_NOTE)
+        clock = Clock.of(coding(file, path), own.dtype)
+        return not (clock and clock.as_source(own.dtype))
+
+    return np.repeat([*map(is_exact, files)], [part.stop - part.start for part in parts])
+
+
+def note_exact_files(files: Sequence[Source], joined: Source) -> None:
+    """Keeps the exact times of some files from passing for the float32 ones of others."""
+    for path, own in joined.schema.variables.items():
+        note, cells = own.notes.get(ROUGH_NOTE), joined.cells[path]
+        if not (note and cells.axis is not None and own.dims == (path.rpartition("/")[2],)):
+            continue
+        exact = exact_steps(files, cells.parts, path)
+        if exact.any() and (clock := Clock.of(own.attrs, own.dtype)):
+            clock, counts = clock.noted(note), cells.read((slice(0, own.shape[0]),))
+            missing = markers(own.attrs, own.dtype)
+            old, new = (misread(clock, counts[which], missing) for which in (~exact, exact))
+            if spans := exact_spans(clock, old, without_drift(clock, new)):
+                joined.schema.variables[path] = replace(own, notes=own.notes | {EXACT_NOTE: spans})

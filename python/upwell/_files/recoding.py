@@ -159,18 +159,29 @@ def _counted_anew(shares: Sequence[Share]) -> dict[str, Any]:
     return {k: v for k, v in _plain_attrs(shares).items() if k not in (*LIMITS, "actual_range")}
 
 
-def _as_numbers(shares: Sequence[Share]) -> list[Share]:
+def _has_default_fill(share: Share) -> bool:
+    if (own := share.coding.with_limits({})).default_fill is None:
+        return False
+    blocks = map(share.cells.read, share.cells.blocks(share.variable.shape))
+    return any(own.missing(block).any() for block in blocks)
+
+
+def _as_numbers(pool: Executor, shares: Sequence[Share]) -> list[Share]:
     given = [(share.variable, share.cells.parts[0].default_fill) for share in shares]
     keys = [Packing.key(*own) for own in given]
     packings = {key: Packing(*own) for key, own in dict(zip(keys, given, strict=True)).items()}
     types = [packing.unpacked_dtype for packing in packings.values()]
     dtype = np.result_type(*types, *[np.float32] * _differ(shares, LIMITS))
+    # netCDF's default fill is a number in any wider integer, so such gaps need floats.
+    narrower = [s for s in shares if s.variable.dtype.itemsize < dtype.itemsize]
+    if has_gaps := dtype.kind in "iu" and any(pool.map(_has_default_fill, narrower)):
+        dtype = np.result_type(dtype, np.float32)
     attrs = _plain_attrs(shares)
     if _differ(shares, ["dtype"]):  # Only some of them are bool.
         attrs.pop("dtype", None)
     may_mask = any(share.variable.attrs.keys() & {*PACKING, *LIMITS} for share in shares)
     notes = shares[0].variable.notes | (
-        {"unpacked": True} if may_mask and dtype.kind == "f" else {}
+        {"unpacked": True} if (may_mask or has_gaps) and dtype.kind == "f" else {}
     )
     on_nodes = {key: packing.on_nodes(dtype) for key, packing in packings.items()}
     return [
@@ -431,4 +442,4 @@ def unify(pool: Executor, files: Sequence[Source], path: str, dim: str | None) -
         return _as_durations(shares)
     if not all(units):
         _require_same(path, "units", shares, [str(own.get("units")) for own in attrs])
-    return _as_numbers(shares)
+    return _as_numbers(pool, shares)

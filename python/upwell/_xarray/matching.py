@@ -12,10 +12,10 @@ from numpy.typing import NDArray
 from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._commit import Draft
+from upwell._exact_times import set_note, stored_times
 from upwell._files.packing import FACTORS
 from upwell._fills import NOT_A_TIME, is_hand_made, markers
 from upwell._spec import stand_for
-from upwell._steps import kept_runs
 from upwell._views.clocks import (
     EXACT_NOTE,
     MICROSECOND_NS,
@@ -28,21 +28,6 @@ from upwell._views.clocks import (
 from upwell._xarray.times import roughness
 
 ROUND_NS = 300 * SECOND_NS  # Finer round times never lie halfway between two floats.
-MARGIN_S = 1e-5  # Of a span of exact times, whose ends are floats themselves.
-
-
-def _note(draft: Draft, info: _native.ArrayInfo, key: str, note: Any) -> None:
-    """`info` gets it too, for an append that is planned from there."""
-    texts = _attributes.encode({}, {key: note})
-    draft.edits.expect_attributes(info.id, "", {k: info.spec.attributes.get(k, "") for k in texts})
-    draft.edits.set_attributes(info.id, "", texts, [])
-    if key == EXACT_NOTE:
-        info.spec.attributes |= texts
-
-
-def _stored(labels: Array, info: _native.ArrayInfo) -> NDArray[Any]:
-    cells = np.concatenate([np.empty(0, labels.dtype), *(labels[span] for span in kept_runs(info))])
-    return np.asarray(cells[np.isin([*_native.kept_steps(info)], [*_native.written_steps(info)])])
 
 
 def _in_float32(ticks: Ticks, tick_ns: int, origin_us: int, unit_us: int) -> Ticks:
@@ -92,37 +77,8 @@ class Matcher:
         old = _attributes.note(info.spec.attributes, ROUGH_NOTE)
         if not self.clock or (new := self.clock.noted(old).note) == old:
             return False
-        _note(draft, info, ROUGH_NOTE, new)
+        set_note(draft, info, ROUGH_NOTE, new)
         return True
-
-    def note_exactness(
-        self, draft: Draft, labels: Array, info: _native.ArrayInfo, given: Any
-    ) -> None:
-        """Notes the new times of a coordinate that would pass for floats, though they are none."""
-        if (
-            not (clock := self.clock)
-            or not clock.rough
-            or self.given_rough is not None
-            or labels.ndim != 1
-        ):
-            return
-        plain = replace(self, clock=replace(clock, rough=None, exact=()), given_rough=None)
-        rough = replace(self, clock=replace(clock, exact=()))
-
-        def misread(cells: NDArray[Any]) -> NDArray[Any]:
-            ours, theirs = plain._ticks(cells, cells[:0]), rough._ticks(cells, cells[:0])
-            return cells[ours[0] != theirs[0]] if ours and theirs else cells[:0]
-
-        if clock.are_exact(new := misread(np.asarray(given))).all():
-            return
-        old = misread(_stored(labels, info))
-        if len(cells := np.union1d(old, new)) == len(np.unique(old)):
-            return
-        # One span will do for as long as no time that was a float lies between them.
-        edges = np.diff(clock.are_exact(cells) | ~np.isin(cells, old), prepend=0, append=0)
-        seconds = clock.seconds(cells)
-        firsts, lasts = seconds[edges[:-1] > 0] - MARGIN_S, seconds[edges[1:] < 0] + MARGIN_S
-        _note(draft, info, EXACT_NOTE, np.column_stack([firsts, lasts]).tolist())
 
     def _ticks(self, stored: NDArray[Any], given: NDArray[Any]) -> list[Ticks]:
         """Those of both, or nothing."""
@@ -144,7 +100,7 @@ class Matcher:
         """The `given` cells of a coordinate, with the stored cell for each time that it has."""
         if labels.ndim != 1 or not self.clock:
             return given
-        given, stored = np.array(given), _stored(labels, info)
+        given, stored = np.array(given), stored_times(labels, info)
         if ticks := self._ticks(stored, given):
             tick_ns = self.clock.tick_ns
             ours, floats = ticks[0], ~self.clock.are_exact(stored)

@@ -14,6 +14,7 @@ from upwell._array import Array, open_arrays
 from upwell._catalog import Contents
 from upwell._cells.coding import CODING_KEYS
 from upwell._commit import Draft, Promised, check_write_size, commit
+from upwell._exact_times import note_exact
 from upwell._growing import Runs, append_to_all, declare_steps, runs_holding
 from upwell._session import Session
 from upwell._xarray.comparing import Plan, Update
@@ -104,7 +105,9 @@ def append(update: Update, repeat_labels: bool, *, overwrites: bool = False) -> 
             if path.rpartition("/")[2] == dim and (overwrites or is_rougher or was_float32):
                 labels = Array(session, session.open_array(info))
                 given[path] = matcher.as_stored(labels, info, cells[path])
-                matcher.note_exactness(draft, labels, info, given[path])
+                clock = None if matcher.given_rough else matcher.clock
+                may_drift = matcher.given_rough is not None
+                note_exact(session, draft, info, clock, given[path], may_drift=may_drift)
         runs, writes = runs_holding(now, dim, plan.appended), list[Write]()
         additions: list[tuple[Runs, dict[str, Any]]] = [] if overwrites else [(runs, given)]
         for run in runs if overwrites else ():
