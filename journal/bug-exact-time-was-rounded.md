@@ -12,6 +12,12 @@
 
 A round time halfway between two floats, such as 00:30 in minutes since 1970, is another matter, since that float may also be meant as it is. An upsert or append takes it for the round time only if all the series' floats are such times. The first test of this had the wrong hour, and could never have passed.
 
-**Open.** Only xarray's dates say that they are exact. A plain number may be a copy of a rough one, and so may a time that was stored before the first note, since 0.5.0 wrote none. Appended files could set the note, but do not yet.
+**Every way in.** At first only xarray's dates set that note. Now so do files, whether imported together or appended, and the numbers that Python appends, unless they are float32 or were read from it. A float32 coordinate that would round a file's
+exact time is widened. A float64 may be a copy of a rough time, but we take it as it is: the error is then a step that stays apart or is refused, and never one that is overwritten.
 
-**Tests.** `test_exact_times_stay_apart_after_float32_days` and the two after it. `test_a_time_that_is_appended_as_a_number_is_not_taken_for_a_float32` is expected to fail.
+Our first try noted every float64 that would be rounded, and five of 24 random series then held a time twice. Their clocks had drifted by up to 0.3 ms, and the note kept the drift. Such times are now left out.
+
+**Open.** A time that was stored before the series' first float32 cannot be told from a rough one, since 0.5.0 wrote no note. To tell them apart, each new coordinate would have to say that its notes are complete.
+And C, C++ and Fortran append without a note, as does a write by index.
+
+**Tests.** `test_exact_times_stay_apart_after_float32_days`, the two after it, and `test_an_exact_time_is_not_taken_for_a_float32_however_it_comes`. `test_an_exact_time_that_came_first_is_not_taken_for_a_float32` is expected to fail.

@@ -7,7 +7,8 @@
 **Cause.** Such products share their parameter's name and number. The kind of a field heeded neither `marsType` nor `typeOfGeneratingProcess`.
 
 **Fix.** A kind has a product, which is stored in `GRIB_product`. Analyses and forecasts are one product. It is not part of `GRIB_variant`, since a dataset of means that 0.5.0 imported would then have refused
-its own next file. Such a dataset does not say what it holds, so it takes a mean, a spread or an error only once its owner has set the attribute. It still takes plain
-fields. Nothing that 0.5.0 stored tells a mean from them, and refusing would stop every such dataset for a mistake that takes two different streams under one name.
+its own next file. Such a dataset does not say what it holds, so it takes more fields only once its owner has set the attribute.
 
-**Test.** `test_a_spread_or_an_error_is_not_joined_to_its_field`. No real file of these kinds was tried.
+At first it still took plain fields, since refusing stops every such dataset for a rare mistake. But nothing that 0.5.0 stored tells a mean from them, and the refusal loses nothing and names the one attribute that ends it.
+
+**Test.** `test_a_spread_or_an_error_is_not_joined_to_its_field` and the two after it. No real file of these kinds was tried.

@@ -43,6 +43,11 @@ It then compares all chunks, checks again, and only then puts the metadata. Othe
 
 **In a directory** there is a fence. Each write is a rename into or out of a folder of the holder's own, which a rival removes first.
 
-**Still open.** In S3 a mirror's chunk is wrong from such a request until the next update. And a netCDF file is uploaded in parts, for which obstore has no condition, so the whole file of an overtaken export can replace its successor's.
+**A netCDF file** was uploaded without a condition, so the whole file of an overtaken export could replace its successor's. One of up to 5 MiB is now a conditional put. S3 also takes a condition on the completion of an upload in parts,
+but obstore 0.12 cannot send one, and a single put of a large file would have to fit its time limit and 5 GiB. Such an upload changes nothing before its last part, so the export checks its claim and announces it just then.
+One that was paused earlier is fenced. If it stops after that point, the next export refuses until a person has deleted the list, as for a store. It also refuses if it has just put the very bytes on which a late put's condition rests.
 
-**Tests.** `tests/python/test_buckets.py` holds up each request of an update or an export in turn, and `test_overtaken_mirror.py` does so in a directory. The netCDF file's case is expected to fail.
+**Still open.** In S3 a mirror's chunk is wrong from a late request until the next update. Conditions cannot end that, not even S3's new one on deletions. They ask whether the object has changed, and the harm is done where the rival found it
+right and left it alone. To refuse as an export does would not help either. The mirror is public already, so the request would spoil it all the same, and no update would then mend it.
+
+**Tests.** `tests/python/test_buckets.py` holds up each request of an update or an export in turn, and `test_overtaken_mirror.py` does so in a directory.

@@ -1,6 +1,6 @@
 # A site's own etcd loses acknowledged writes to one old disk
 
-**Found** by a tester, which was a model, on real processes. Such an etcd is [no longer supported](witnesses.md#a-sites-own-etcd).
+**Found** by a tester, which was a model, on real processes. Such an etcd is [no longer supported](witnesses.md#a-sites-own-etcd), and a cluster that still has one acknowledges only what is flushed.
 
 **How it showed.** One member booted from a snapshot beside one that had lagged. They elected a leader, which overruled the third. The nodes stopped, and `recover` lost what was not flushed.
 

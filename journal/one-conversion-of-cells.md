@@ -65,7 +65,23 @@ A tester, which was a model, then found four kinds of value that handles still m
 
 The code did not shrink. The eleven files that held it had 2,266 lines, and with `_cells` and `_xarray/validity.py` they have 2,727. The copies are gone, but handles had next to no checks, and nothing kept a cell outside its range.
 
+## Gaps in integers that no attribute marks
+
+**Files of different widths.** netCDF4 masks the default fill of a variable's type, and xarray does not. In a wider type that count is a plain number.
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| Put the wider type's default fill in its place | xarray would show another number than in the file, and the nodes cannot do it for attached files. |
+| Always make floats | Counts and ids in `int32` beside `int64` would become floats, or be refused. |
+| **Make floats only if a narrower file has such a gap** | The narrower files are read once more, up to the first gap of each. So is a stored array whenever a wider file is appended to it. An `int64` that no float holds is then refused. |
+
+**A packing that is made by hand** filled with zero, which reads as the offset. It now fills with netCDF's default, which readers are told of. A program that stores that very count as a value loses it to the mask, as it would in any
+netCDF file, unless it gives `fill_value=0`. To refuse every such array would have stopped programs that write all their cells. Bytes have no default and often use all counts, so there the caller must choose.
+A packing that is set later, on an array that fills with zero and has unwritten steps, is refused just as a late `_FillValue` is.
+
+**An imported packing** may use every count, so none is declared for it. A `resize` of the array, of its group or from C is refused until it has a marker. `grid/packed_fill.cpp` owns both rules.
+
 ## What is left
 
-- Integers without a `_FillValue` that a series widens keep netCDF's default fill of the narrower type as a number, as xarray reads it from the file.
-- An imported packing without a marker may use every count, so none is declared for it. A group's `resize` refuses it. An array's own `resize`, and that of C, leave netCDF's default fill, which xarray reads as a number, as it would from a file.
+- An array's fill never changes. So a packed array that an earlier release made by hand with the fill zero keeps it, and nothing tells its unwritten cells from counts of zero.
+- C++'s bare `edit::Resize` is not checked, since appends use it too.

@@ -45,16 +45,27 @@ A cluster on one machine cannot outlast that machine's old disk. One that has ju
 
 ## A site's own etcd
 
-Its members ask nobody, so an old disk beside one that lagged overrules the third. No rule among the nodes can prevent that.
+Its members ask nobody, so an old disk beside one that lagged overrules the third. No rule among the nodes can prevent that. They can only notice it and stop, and `recover` then has what was flushed.
 
 | Option | Outcome |
 | --- | --- |
 | Nodes keep the log's tail, and give it back | [Built and undone](bug-sites-etcd-lost-the-newest-log.md), since it caused two new losses. To be complete it would need the log's snapshot too, since a disk may be older than any tail. |
 | Acknowledge once every member has the batch, or else after a flush | Ruled out by reasoning. A member dies just after a commit that all had. Another goes back before that is flushed, and the log loses only a pulse. The nodes stop, and `recover` drops the commit. |
-| **Require `upwell etcd`** | It adds nothing to a commit, and leaves one set-up to test. |
+| **Require `upwell etcd`** | It adds nothing to a commit, and leaves one set-up to test. It does nothing for a cluster that exists. |
+| Close such a cluster once it is upgraded | Safe, but the upgrade of its last node would stop the model. Not built. |
+| **There, acknowledge and show only what is flushed** | Nothing then rests on etcd's disks. It is slow, and no write succeeds while the archive is away. |
 
 `upwell etcd` and `upwell up` leave a report in etcd. Without one, no node founds a cluster and `recover` does not begin one. Refusing to run would stop a cluster amid its upgrade, or after a power cut, and moving the log takes a full stop.
-So an older cluster goes on, with the nodes' own checks, and `status` says that it is not supported.
+So an older cluster goes on, and `status` says that it is not supported. At first that was all, and it could still lose writes.
+
+Now a commit on such an etcd counts as witnessed only once the archive's recovery point has it too. The committer asks for a checkpoint at once, which all waiting commits share. The gate holds readers back by the same rule,
+and a commit is refused before it is logged if the archive is away. We had ruled out only the mixed rule above, and overlooked that its slow half is safe by itself. Each node takes etcd for a site's own until it has seen a report.
+The rule holds from level 7, since a committer of 0.6.0 would leave a reader waiting for its next regular checkpoint. So a cluster amid its upgrade is as exposed as it was before.
+
+The tester's script was run on three real nodes and three plain members, with a directory for the archive. Before, `recover` gave 1 where 11 had been acknowledged. Now it gave 11 in each of three runs.
+The median write of one cell took 101, 108 and 219 ms, against 8.5, 7.7 and 9.4 ms on the same clusters while etcd held a report. Large writes, many writers and S3 were not timed.
+
+`EtcdOfASite.*` tests it, and fails with the planted bug `trust-any-etcd`.
 
 ## Readers
 

@@ -4,12 +4,21 @@ Only each test's last check may fail as expected, so the set-ups assert nothing.
 """
 
 import numpy as np
+import pandas as pd
 import pytest
+from test_equal_times import upsert_each
 from test_steps import add_diagnostic, new_run, opened
 
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="see the README's known issues"
 )
+
+
+def test_an_exact_time_that_came_first_is_not_taken_for_a_float32(url):
+    units = {"units": "days since 1950-01-01"}
+    exact = "time", np.float64([28128 + 1 / 128]), units  # It is 00:11:15.
+    times = [exact, ("time", np.float32([28129]), units), pd.to_datetime(["2027-01-05T00:10"])]
+    assert len(upsert_each(url, times)) == 3
 
 
 def test_a_late_variable_that_was_computed_from_a_withdrawn_step_is_not_shown(store, name):
