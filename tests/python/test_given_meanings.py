@@ -85,7 +85,7 @@ def test_an_old_handle_compares_the_present_packing(store, name, way, scale):
     value = xr.DataArray([5, 5], dims="x", attrs={"scale_factor": scale})
     with pytest.raises(ValueError, match="packed") if scale == 0.1 else contextlib.nullcontext():
         assign_by(way, store, old, value)
-    assert old[0] == (0 if scale == 0.1 else 5)
+    assert old[0] == (old.fill_value if scale == 0.1 else 5)
 
 
 @pytest.mark.parametrize("way", ["assignment", "transaction", "ticket"])
