@@ -519,7 +519,7 @@ def test_an_address_outlasts_ordinary_work(server, store, name):
     opened = readers_in_each_client(server, name)
     run["t"].attrs.update(units="K", long_name="temperature")
     run["t"].attrs.update(long_name="Temperature")
-    run.create_array("mask", 3000, "i2", dims="x").attrs["scale_factor"] = 2.0
+    run.create_array("mask", 3000, "i2", dims="x", fill_value=-1).attrs["scale_factor"] = 2.0
     run.delete("mask")
     for hour in range(24, 48, 6):
         run.append({"time": hour, "t": np.full(3000, hour + 0.5)})
