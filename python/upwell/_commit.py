@@ -274,9 +274,9 @@ class Draft:
         for array in given.keys() - self.judged_times:
             is_rough = _attributes.note(infos[array].spec.attributes, "rough")
             if is_rough and infos[array].spec.name.rpartition("/")[2] == dim:
-                from upwell._exact_times import note_appended  # It reads through an `Array`.
+                from upwell._exact_times import note_appended  # It brings in cftime.
 
-                note_appended(session, self, infos[array], values[array], cells[array])
+                note_appended(session, self.edits, infos[array], values[array], cells[array])
         count = max(counts.values())
         ranges = _native.GroupSteps.append(
             runs, session.writer(), self.edits, count, given, publish, repeat_labels, self.upserts

@@ -2,36 +2,34 @@
 
 import contextlib
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from upwell import _attributes, _native
-from upwell._array import Array
+from upwell import _attributes, _native, _reading
 from upwell._files.packing import FACTORS
 from upwell._fills import cf_attrs, markers
+from upwell._indexing import plan_numpy
 from upwell._session import Session
 from upwell._steps import kept_runs
 from upwell._views.clocks import EXACT_NOTE, ROUGH_NOTE, Clock
 
-if TYPE_CHECKING:
-    from upwell._commit import Draft
-
 MARGIN_S = 1e-5  # Of a span of exact times, whose ends are floats themselves.
 
 
-def set_note(draft: "Draft", info: _native.ArrayInfo, key: str, note: Any) -> None:
+def set_note(edits: _native.Transaction, info: _native.ArrayInfo, key: str, note: Any) -> None:
     """`info` gets it too, for an append that is planned from there."""
     texts = _attributes.encode({}, {key: note})
-    draft.edits.expect_attributes(info.id, "", {k: info.spec.attributes.get(k, "") for k in texts})
-    draft.edits.set_attributes(info.id, "", texts, [])
+    edits.expect_attributes(info.id, "", {k: info.spec.attributes.get(k, "") for k in texts})
+    edits.set_attributes(info.id, "", texts, [])
     if key == EXACT_NOTE:
         info.spec.attributes |= texts
 
 
-def stored_times(labels: Array, info: _native.ArrayInfo) -> NDArray[Any]:
-    cells = np.concatenate([np.empty(0, labels.dtype), *(labels[span] for span in kept_runs(info))])
+def stored_times(labels: _native.Array, info: _native.ArrayInfo) -> NDArray[Any]:
+    runs = (_reading.read(labels, span, plan_numpy) for span in kept_runs(info))
+    cells = np.concatenate([np.empty(0, info.spec.dtype), *runs])
     return np.asarray(cells[np.isin([*_native.kept_steps(info)], [*_native.written_steps(info)])])
 
 
@@ -72,7 +70,7 @@ def noted_clock(spec: _native.ArraySpec) -> Clock | None:
 
 def note_exact(
     session: Session,
-    draft: "Draft",
+    edits: _native.Transaction,
     info: _native.ArrayInfo,
     clock: Clock | None,
     exact: Any,
@@ -80,20 +78,23 @@ def note_exact(
     may_drift: bool = True,
 ) -> None:
     """`exact` are those of the coordinate's new cells that never were float32."""
-    draft.judged_times.add(info.id)
     if not (clock and clock.rough and len(info.spec.shape) == 1):
         return
     missing = markers(cf_attrs(info.spec), np.dtype(info.spec.dtype))
     new = misread(clock, np.asarray(exact), missing)
     if clock.are_exact(new := without_drift(clock, new) if may_drift else new).all():
         return
-    old = misread(clock, stored_times(Array(session, session.open_array(info)), info), missing)
+    old = misread(clock, stored_times(session.open_array(info), info), missing)
     if spans := exact_spans(clock, old, new):
-        set_note(draft, info, EXACT_NOTE, spans)
+        set_note(edits, info, EXACT_NOTE, spans)
 
 
 def note_appended(
-    session: Session, draft: "Draft", info: _native.ArrayInfo, given: Any, cells: NDArray[Any]
+    session: Session,
+    edits: _native.Transaction,
+    info: _native.ArrayInfo,
+    given: Any,
+    cells: NDArray[Any],
 ) -> None:
     """For what a program gives to a handle. That is meant as it is, unless it was float32."""
     if hasattr(given, "encoding"):
@@ -102,4 +103,4 @@ def note_appended(
         is_rough = bool(roughness(getattr(given, "variable", given)))
     else:
         is_rough = np.asarray(given).dtype == np.float32
-    note_exact(session, draft, info, None if is_rough else noted_clock(info.spec), cells)
+    note_exact(session, edits, info, None if is_rough else noted_clock(info.spec), cells)

@@ -461,7 +461,8 @@ class Append:
                 draft.expect_labels(info)
             for path, info in infos_by_path(now).items():
                 if path in exact:
-                    note_exact(self.session, draft, info, noted_clock(info.spec), exact[path])
+                    note_exact(self.session, draft.edits, info, noted_clock(info.spec), exact[path])
+                    draft.judged_times.add(info.id)
             values = {path or next(iter(now.arrays)): cells for path, cells in steps.items()}
             runs = runs_holding(now, str(dim), values)
             append_to_all(self.session, draft, now, runs, values, may_repeat)

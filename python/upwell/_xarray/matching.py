@@ -77,7 +77,7 @@ class Matcher:
         old = _attributes.note(info.spec.attributes, ROUGH_NOTE)
         if not self.clock or (new := self.clock.noted(old).note) == old:
             return False
-        set_note(draft, info, ROUGH_NOTE, new)
+        set_note(draft.edits, info, ROUGH_NOTE, new)
         return True
 
     def _ticks(self, stored: NDArray[Any], given: NDArray[Any]) -> list[Ticks]:
@@ -100,7 +100,7 @@ class Matcher:
         """The `given` cells of a coordinate, with the stored cell for each time that it has."""
         if labels.ndim != 1 or not self.clock:
             return given
-        given, stored = np.array(given), stored_times(labels, info)
+        given, stored = np.array(given), stored_times(labels._native, info)
         if ticks := self._ticks(stored, given):
             tick_ns = self.clock.tick_ns
             ours, floats = ticks[0], ~self.clock.are_exact(stored)

@@ -107,7 +107,8 @@ def append(update: Update, repeat_labels: bool, *, overwrites: bool = False) -> 
                 given[path] = matcher.as_stored(labels, info, cells[path])
                 clock = None if matcher.given_rough else matcher.clock
                 may_drift = matcher.given_rough is not None
-                note_exact(session, draft, info, clock, given[path], may_drift=may_drift)
+                note_exact(session, draft.edits, info, clock, given[path], may_drift=may_drift)
+                draft.judged_times.add(info.id)
         runs, writes = runs_holding(now, dim, plan.appended), list[Write]()
         additions: list[tuple[Runs, dict[str, Any]]] = [] if overwrites else [(runs, given)]
         for run in runs if overwrites else ():
