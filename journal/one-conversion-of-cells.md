@@ -77,11 +77,12 @@ The code did not shrink. The eleven files that held it had 2,266 lines, and with
 
 **A packing that is made by hand** filled with zero, which reads as the offset. It now fills with netCDF's default, which readers are told of. A program that stores that very count as a value loses it to the mask, as it would in any
 netCDF file, unless it gives `fill_value=0`. To refuse every such array would have stopped programs that write all their cells. Bytes have no default and often use all counts, so there the caller must choose.
-A packing that is set later, on an array that fills with zero and has unwritten steps, is refused just as a late `_FillValue` is.
+A packing that is set later, on an array that fills with zero and has unwritten steps, is refused just as a late `_FillValue` is, unless cells come in the same commit.
 
 **An imported packing** may use every count, so none is declared for it. A `resize` of the array, of its group or from C is refused until it has a marker. `grid/packed_fill.cpp` owns both rules.
 
 ## What is left
 
 - An array's fill never changes. So a packed array that an earlier release made by hand with the fill zero keeps it, and nothing tells its unwritten cells from counts of zero.
+- A late packing is judged by the marks of steps, so it passes on steps that are partly written, and in a commit that writes any cells.
 - C++'s bare `edit::Resize` is not checked, since appends use it too.

@@ -46,7 +46,10 @@ Task<Status> CheckDeclaredFills(Client& client, const Transaction& transaction) 
     if (MarkersOf(edit->set, "float64").empty() && !IsBarePacking(edit->set, "int64")) continue;
     UPWELL_CO_LET(array, co_await RefreshArray(client, ArrayId{edit->array}));
     const auto facts = array->facts();
-    if (WouldShowOffset(facts->info, edit->set)) {
+    const bool brings_cells =
+        !transaction.tickets.empty() ||
+        std::ranges::count(transaction.writes, edit->array, &BoxWrite::array) > 0;
+    if (!brings_cells && WouldShowOffset(facts->info, edit->set)) {
       co_return Error(
           Code::kInvalidArgument,
           "the unwritten cells of '{}' would be unpacked to values; give its packing "
