@@ -27,6 +27,9 @@ class Service {
   Service(World& world, std::string host)
       : world_(world), host_(std::move(host)), operations_(world) {}
 
+  // Calls wait meanwhile, as they do for an election or a disk.
+  void StallFor(Duration time) { busy_until_ = std::max(busy_until_, now() + time); }
+
   Conditions conditions;
 
  protected:
