@@ -23,6 +23,9 @@ class Staging {
   // Stages what is missing, until the map says that the log would accept the change. Call it again
   // once the map has changed. If the write has `reservations`, it fails with kNoSpace when it must
   // give way to others on a member's disk. With null, it waits there.
+  //
+  // Those for whom a node stages would wait as long by themselves. So it waits for any member that
+  // it hears, and fails with kWrongNode if it has long been unable to reach one.
   Task<Status> Complete(Reservations* reservations);
 
   // Whether any member may hold a piece.
@@ -52,6 +55,7 @@ class Staging {
   Task<Result<pb::StageResponse>> SendOnce(pb::StageRequest& request, const ClusterMap::Node& node,
                                            const PieceList& parcel);
   bool IsFinal(const Status& failure) const;  // No further try can mend it.
+  const ClusterMap::Node* OutOfReach(const ClusterMap& map) const;
   Task<> FollowMap();
 
   Client& client_;

@@ -1,5 +1,8 @@
 #include "node/access/forwarder.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace upwell {
 
 Task<Result<pb::CommitResponse>> Forwarder::Commit(const pb::ForwardedCommit& forwarded,
@@ -16,6 +19,12 @@ Task<Result<pb::CommitResponse>> Forwarder::Commit(const pb::ForwardedCommit& fo
   pb::CommitResponse not_now;
   not_now.set_message(response.status().message());
   co_return not_now;
+}
+
+bool Forwarder::HasHeardAPeerSince(MonotonicTime time) const {
+  return std::ranges::any_of(log_.state().members | std::views::keys, [&](MemberId member) {
+    return member != log_.self() && caller_.HeardAt(log_.AddressOf(member)) >= time;
+  });
 }
 
 void Encode(const Origin& origin, pb::Sender* sender) {

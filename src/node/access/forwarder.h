@@ -42,6 +42,9 @@ class Forwarder {
   Task<Result<pb::CommitResponse>> Commit(const pb::ForwardedCommit& forwarded,
                                           MonotonicTime deadline);
 
+  // Members probe each other all the time, so one that hears no other is cut off.
+  bool HasHeardAPeerSince(MonotonicTime time) const;
+
  private:
   static constexpr Duration kUnwatched = 100ms;
 

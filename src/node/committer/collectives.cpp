@@ -113,6 +113,17 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
   co_return gathering->answer.value();
 }
 
+bool Collectives::SupersedesAPart(const pb::Change& part, const LogState& state) const {
+  const auto gathering = gatherings_.find(IdOf(part.share()));
+  if (gathering == gatherings_.end()) return false;
+  const auto& parts = gathering->second->parts;
+  const auto is_out = [&](std::uint64_t member) { return !state.InGoodStanding(MemberId{member}); };
+  return std::ranges::any_of(part.prepared(), [&](const pb::Change& own) {
+    const auto known = parts.find(own.share().rank());
+    return known != parts.end() && std::ranges::any_of(known->second->ack_members(), is_out);
+  });
+}
+
 void Collectives::DismissIf(const std::function<bool(WriteId)>& in_vain) {
   for (auto next = gatherings_.begin(); next != gatherings_.end();) {
     if (const WriteId id = (next++)->first; in_vain(id)) Dismiss(id);

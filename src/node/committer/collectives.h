@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/signal.h"
+#include "log/state/state.h"
 #include "rpc/call.h"
 #include "upwell/result.h"
 #include "wire/messages.pb.h"
@@ -27,6 +28,9 @@ class Collectives {
                                         const Decide& decide);
   // Sends the waiting ranks away, to ask again.
   void Dismiss(WriteId id);
+  // A combiner that fails leaves its part behind. This tells whether `part` brings one of those
+  // ranks again, by another.
+  bool SupersedesAPart(const pb::Change& part, const LogState& state) const;
   void DismissIf(const std::function<bool(WriteId)>& in_vain);
 
  private:

@@ -221,6 +221,7 @@ Task<Result<pb::CommitResponse>> CommitService::Gather(const pb::Change& part, c
   if (decided) repeat.add_edits()->mutable_rename();
   // Only answers that leave no gap in the log can end the doubt of a rank that has lost a call.
   deadline = std::min(deadline, Now() + 2 * options_.write_window / kAsksPerWindow);
+  if (collectives_.SupersedesAPart(part, log_.state())) collectives_.Dismiss(IdOf(part.share()));
   auto deciding =
       decided ? decide(std::move(repeat), kLatest)
               : collectives_.Join(part, from.account, log_.state().version, deadline, decide);
