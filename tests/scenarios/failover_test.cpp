@@ -82,6 +82,8 @@ struct RanksAtWork {
     }
   }
   void Finish() {
+    for (const char* cause : {"unfit", "refused", "held_back", "late"})
+      EXPECT_EQ(scenario.Total(fmt::format("uncombined_writes_{}", cause)), 0) << cause;
     EXPECT_EQ(alone.size(), 0);
     EXPECT_EQ(scenario.Finish(), "");
   }
@@ -188,12 +190,14 @@ TEST_P(NoRankGoesAlone, WhenAMachineFailsWhileEtcdStalls) {
   step.Finish();
 }
 
-TEST_P(NoRankGoesAlone, WhenOnlyItsCombinerCannotStage) {
+TEST_P(NoRankGoesAlone, WhenTwoMembersCannotReachEachOther) {
   RanksAtWork step(GetParam());
-  const std::string host = step.Combiner().host;
-  step.Hold([&](const Message& m) {
-    return m.from == host && m.to != host && m.Calls<ForwardedStageMethod>();
-  });
+  std::int64_t column = 0;
+  while (std::ranges::count(step.scenario.Keepers(0, column), &step.scenario.Committer()) > 0)
+    ++column;
+  const std::vector<Machine*> pair = step.scenario.Keepers(0, column);
+  for (const int from : {0, 1})
+    step.scenario.world.network().Cut(pair[from]->host, pair[1 - from]->host);
   step.BeginStep();
   EXPECT_LT(step.EndStep(), 4s);
   step.Finish();

@@ -72,6 +72,8 @@ class Follower {
 
  private:
   Duration PollGap(std::uint64_t records_brought) const;
+  std::pair<MemberId, MemberId> Sources() const { return {log_.state().committer, place().relay}; }
+  Task<Status> FollowWhileSourcesStay();
   Task<Status> Ask(MemberId source, pb::FollowRequest::Wait wait, Duration timeout);
   Task<> Apply(std::uint64_t number, Bytes batch);
   Task<Status> ReadThrough(std::uint64_t end);
@@ -93,6 +95,8 @@ class Follower {
   google::protobuf::Map<std::uint64_t, std::uint64_t> progress_;
   MonotonicTime hurried_until_ = MonotonicTime::min();
   Signal hurried_;
+  std::optional<std::pair<MemberId, MemberId>> asked_;  // The sources, while `Run` waits for news.
+  Signal follow_ends_;
   Duration applied_without_pause_{};
 };
 
