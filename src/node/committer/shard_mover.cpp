@@ -1,5 +1,6 @@
 #include "node/committer/shard_mover.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "node/committer/old_leases.h"
@@ -25,6 +26,20 @@ pb::Record HomesRecord(const LogState& state, const std::set<NodeId>& nodes, std
   pb::Record record;
   *record.mutable_homes() = PlanHomes(state, nodes, copies);
   return record;
+}
+
+void LogMoves(const LogState& state, const std::vector<pb::Move>& moves, pb::Role role,
+              std::string_view direction) {
+  std::set<std::uint32_t> nodes;
+  std::size_t count = 0;
+  for (const pb::Move& move : moves) {
+    if (move.role() != role) continue;
+    nodes.insert(Raw(state.members.at(MemberId{move.member()}).node));
+    ++count;
+  }
+  if (count > 0)
+    spdlog::info("moving {} copies of shards {} nodes [{}]", count, direction,
+                 fmt::join(nodes, ", "));
 }
 
 Status CheckCopies(const LogState& state, const std::set<NodeId>& usable, std::size_t copies) {
@@ -136,9 +151,10 @@ std::vector<pb::Record> ShardMover::Plan() {
   if (auto homes = turned_homes_ ? std::nullopt : PlanNewHomes(usable_)) {
     return {*std::move(homes)};
   }
-  for (pb::Move& move : PaceJoins(PlanMoves(state, usable_))) {
-    *records.emplace_back().mutable_move() = std::move(move);
-  }
+  std::vector<pb::Move> moves = PaceJoins(PlanMoves(state, usable_));
+  LogMoves(state, moves, pb::ROLE_JOINING, "to");
+  LogMoves(state, moves, pb::ROLE_LEAVING, "off");
+  for (pb::Move& move : moves) *records.emplace_back().mutable_move() = std::move(move);
   return records;
 }
 
