@@ -18,7 +18,7 @@ within a machine. NFS never sends a directory's lock to its server.
 process, so it takes over from a dead one at once, and never from one that a signal has stopped. Elsewhere it watches for 30 seconds. The holder begins no write more than 10 seconds after a renewal.
 No two clocks are compared. An export to a directory does not depend on these times at all, since the new owner renames the work folder.
 
-**What is left.** A write that has begun cannot be called back. If its machine is paused for over 30 seconds just then, and a rival on another machine takes over, it may land on the rival's work. In S3 a put [has a condition](bug-late-put-left-an-old-chunk.md), which stops most. The
-writer notices when it wakes. A mirror then has the next update compare all chunks, and an export makes the store an unfinished one. If it is killed in between, what it [has announced](bug-late-put-left-an-old-chunk.md) tells its successor. A mirror in a directory is shut out for good.
+**What is left.** A write that has begun cannot be called back. If its machine is paused for over 30 seconds just then, and a rival on another machine takes over, it may land on the rival's work. In S3 a put [has a condition](bugs/late-put-left-an-old-chunk.md), which stops most. The
+writer notices when it wakes. A mirror then has the next update compare all chunks, and an export makes the store an unfinished one. If it is killed in between, what it [has announced](bugs/late-put-left-an-old-chunk.md) tells its successor. A mirror in a directory is shut out for good.
 
 **Cost.** Four small requests for each export or update in S3, and two more each second. An export needs conditional writes there. A run after a crash on another machine waits for 30 seconds. No real NFS or Lustre was tried.

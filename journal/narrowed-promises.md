@@ -7,7 +7,7 @@ The manual already states what each fix has made true.
 | | Promise | In 0.6.0 | What was fixed, and what still narrows it |
 | --- | --- | --- | --- |
 | 1 | A write goes through another node | Withdrawn | A write still fails if [only a few clients cannot reach](../docs/internals/mechanisms.md#large-and-small-writes) one of its nodes. |
-| 2 | One old disk of etcd loses no write | In part | A commit [waits for a third machine or a pulse](bugs/one-old-disk-loses-a-write.md), and fails if it can get neither. So it holds under `upwell etcd`. A site's own etcd can still lose unflushed writes, if [the old disk starts beside a member that lagged](bug-sites-etcd-lost-the-newest-log.md). |
+| 2 | One old disk of etcd loses no write | In part | A commit [waits for a third machine or a pulse](bugs/one-old-disk-loses-a-write.md), and fails if it can get neither. So it holds under `upwell etcd`. A site's own etcd can still lose unflushed writes, if [the old disk starts beside a member that lagged](bugs/sites-etcd-lost-the-newest-log.md). |
 | 3 | Two failed notaries need no operator | Holds | [One notary is enough for a note](bugs/paused-notaries-confirm-old-cells.md). An operator is needed only if the whole panel fails together and most of it stays down. On two machines, two are the whole panel. |
 | 4 | A revocation or release holds at once | Narrow | A snapshot's cells that came early are still [handed over with no question](../docs/internals/protocol.md#notaries). |
 | 5 | Deleting frees room | In part | A full archive [frees history](freeing-a-full-archive.md) however many writes wait, but not [an array that its recovery point has](bugs/full-archive-behind-a-backlog.md). Otherwise room still comes free a day later, or with a purge. |

@@ -5,8 +5,8 @@ So appends had to know about windows. Three rounds of patches tried, and each le
 
 | Attempt | What went wrong |
 | --- | --- |
-| 0.5.0 gave each append the next index, and discarded the cells of freed steps | New times were acknowledged and [lost](bug-restart-discarded-new-times.md). |
-| 0.6.0 judged by an "expired period", with cases for its start, for batches, for counters and for going back | [Times came out of order](bug-restarts-under-a-window.md), and members with other windows got other indices. |
+| 0.5.0 gave each append the next index, and discarded the cells of freed steps | New times were acknowledged and [lost](bugs/restart-discarded-new-times.md). |
+| 0.6.0 judged by an "expired period", with cases for its start, for batches, for counters and for going back | [Times came out of order](bugs/restarts-under-a-window.md), and members with other windows got other indices. |
 | An expired step stood for all times up to its own, and appends passed over it | Batches dragged early times past their steps, counters repeated, and members that appended apart shifted. Runs without dates needed a guess at their clock, which took a wall clock for the model's. A restore lost the mark of what had expired, and WRF's files were refused once their `Times` had expired. |
 
 The third passed a random test of 140 seeds, and still left seven known issues. The test had taken over the design's excuse, that some acknowledged steps need not be stored.

@@ -49,7 +49,7 @@ Its members ask nobody, so an old disk beside one that lagged overrules the thir
 
 | Option | Outcome |
 | --- | --- |
-| Nodes keep the log's tail, and give it back | [Built and undone](bug-sites-etcd-lost-the-newest-log.md), since it caused two new losses. To be complete it would need the log's snapshot too, since a disk may be older than any tail. |
+| Nodes keep the log's tail, and give it back | [Built and undone](bugs/sites-etcd-lost-the-newest-log.md), since it caused two new losses. To be complete it would need the log's snapshot too, since a disk may be older than any tail. |
 | Acknowledge once every member has the batch, or else after a flush | Ruled out by reasoning. A member dies just after a commit that all had. Another goes back before that is flushed, and the log loses only a pulse. The nodes stop, and `recover` drops the commit. |
 | **Require `upwell etcd`** | It adds nothing to a commit, and leaves one set-up to test. It does nothing for a cluster that exists. |
 | Close such a cluster once it is upgraded | Safe, but the upgrade of its last node would stop the model. Not built. |
@@ -69,9 +69,9 @@ The median write of one cell took 101, 108 and 219 ms, against 8.5, 7.7 and 9.4 
 
 ## Readers
 
-[The gate](bug-unwitnessed-commit-was-seen.md#readers) holds back what shows a commit that is not witnessed. Reading every request again found three more such answers: the lists of users, refusals other than that of a taken name, and the absence of what was made and deleted while many commits waited. They now wait too.
+[The gate](bugs/unwitnessed-commit-was-seen.md#readers) holds back what shows a commit that is not witnessed. Reading every request again found three more such answers: the lists of users, refusals other than that of a taken name, and the absence of what was made and deleted while many commits waited. They now wait too.
 
 ## What stays open
 
-A machine that alone has read unacknowledged batches [cannot rejoin with its directory](bug-unwitnessed-commit-was-seen.md#the-late-machine). Its disk and the log are just as they would be if the commit had been acknowledged and two disks had gone back.
+A machine that alone has read unacknowledged batches [cannot rejoin with its directory](bugs/unwitnessed-commit-was-seen.md#the-late-machine). Its disk and the log are just as they would be if the commit had been acknowledged and two disks had gone back.
 To let it join would hide that loss, so we keep the stop. It loses nothing and gives no wrong answer.

@@ -22,4 +22,4 @@ A machine that was long gone before the archive went away gives no spare bookmar
 
 **Tests.** `OldDiskOfASite.*`, `LateWitness.*` and `OldLogAndPause.TheNodeThatWakesWithoutTheArchiveWaitsForIt`. `…TheNodeWhoseLogHasGrownPastTheLostPulses…` stops the node's clock, since a node that notices its pause lets no old log grow.
 
-Such an etcd also overrules its third member, which [lost writes](../bug-sites-etcd-lost-the-newest-log.md).
+Such an etcd also overrules its third member, which [lost writes](sites-etcd-lost-the-newest-log.md).

@@ -1,6 +1,6 @@
 # Reads starved behind a slow pulse
 
-**Found** by a tester, which was a model, on real processes. It came with [the wait for witnesses](../bug-unwitnessed-commit-was-seen.md#readers), and was never released.
+**Found** by a tester, which was a model, on real processes. It came with [the wait for witnesses](unwitnessed-commit-was-seen.md#readers), and was never released.
 
 **How it showed.** One of three machines was down, the archive took 1 s for each request, and 24 clients wrote. Every write was acknowledged. But reads of a written chunk, and the opening of any group, failed after 30 s.
 

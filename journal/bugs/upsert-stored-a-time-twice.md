@@ -16,6 +16,6 @@ those get float32's slack. So do times that come from such a file later.
 
 **Cost.** An upsert reads a coordinate of floats twice. An append of such rough times reads the coordinate once more.
 
-[Later finds](../bug-one-hour-was-two-times.md) gave the rule its present form.
+[Later finds](one-hour-was-two-times.md) gave the rule its present form.
 
 **Tests.** `tests/python/test_equal_times.py`.

@@ -1,7 +1,7 @@
 """Tells later holders of a claim in S3 which requests of an earlier one may still land.
 
 S3 cannot shut such a request out. So a holder announces each write first, and takes that back only
-if the answer came under its claim. See journal/bug-late-put-left-an-old-chunk.md.
+if the answer came under its claim. See journal/bugs/late-put-left-an-old-chunk.md.
 """
 
 import contextlib

@@ -1,6 +1,6 @@
 # A site's own etcd loses acknowledged writes to one old disk
 
-**Found** by a tester, which was a model, on real processes. Such an etcd is [no longer supported](witnesses.md#a-sites-own-etcd), and a cluster that still has one acknowledges only what is flushed.
+**Found** by a tester, which was a model, on real processes. Such an etcd is [no longer supported](../witnesses.md#a-sites-own-etcd), and a cluster that still has one acknowledges only what is flushed.
 
 **How it showed.** One member booted from a snapshot beside one that had lagged. They elected a leader, which overruled the third. The nodes stopped, and `recover` lost what was not flushed.
 
@@ -27,7 +27,7 @@ It took a 32nd of `disk`, at most 1 GiB, and one more sync for each 4 KB of log.
 
 - An operator puts etcd, the nodes and the archive back to a cold copy, and a machine that joined since boots too. It appended the undone log, which named objects that were gone. Flushed cells raised `DataLoss`, or no node started again.
 - A node that had missed a commit boots first, with a new address. It put back its own batches, which reached past the last pulse. Such a node goes by the archive alone, so it served old cells.
-  The others then [took the commit for one that was never acknowledged](bug-unwitnessed-commit-was-seen.md#the-late-machine).
+  The others then [took the commit for one that was never acknowledged](unwitnessed-commit-was-seen.md#the-late-machine).
 
 We had reasoned that a log which is half put back is merely less old. But it was its age by which the archive refused it.
 

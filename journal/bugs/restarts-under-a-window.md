@@ -9,7 +9,7 @@ The rule: a step is skipped only if its index and its date both lie in the expir
 - One append of expired and new times wrote labels after later ones. The expired steps keep theirs.
 
 That second fix still shifted a member with its own window, refused a restart once the window was made longer, and disordered the times of an earlier rerun.
-[One rule](one-model-of-steps.md) has replaced both fixes.
+[One rule](../one-model-of-steps.md) has replaced both fixes.
 
 - The member was shifted because Python planned each run by itself, so the code that kept runs together never saw two. It hands all of them to `GroupSteps::AppendToRuns`.
 - What had expired was guessed from the present window. From level 6 on the log marks it, in `StepMarks::expired`. An array whose window has not moved since an upgrade or a restore still has only the guess.

@@ -1,6 +1,6 @@
 # An exact time was rounded like a float32 (partly open)
 
-**Found** by a tester, which was a model. [An earlier fix](bug-one-hour-was-two-times.md) caused it.
+**Found** by a tester, which was a model. [An earlier fix](one-hour-was-two-times.md) caused it.
 
 **How it showed.** A series had once taken float32 days since 2000. Weeks later, an upsert of 00:23:00 overwrote the exact 00:22:30.
 

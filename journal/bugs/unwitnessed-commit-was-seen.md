@@ -5,7 +5,7 @@
 **How it showed.** One of three machines was down, and the archive was away. A ticket's commit ended with `OutcomeUnknown`, and its repeat with `AlreadyExists`, which says that it was made. A reader saw its cells.
 After a power cut one machine booted from a snapshot and another was late, and the commit was gone.
 
-**Cause.** Only the verdict "committed" waited for [the spare bookmark or a pulse](bugs/one-old-disk-loses-a-write.md). So while both were lacking, any number of commits entered the log and were read, for as long as the outage lasted.
+**Cause.** Only the verdict "committed" waited for [the spare bookmark or a pulse](one-old-disk-loses-a-write.md). So while both were lacking, any number of commits entered the log and were read, for as long as the outage lasted.
 
 **Fix.** The refusal of a used ticket waits as the commit does. And while too few machines are up, the committer looks at the archive before it logs a change. If that is away, the change is not made, and the call ends with `Unavailable`.
 Revocations are still logged, since one that may be undone is better than none.
@@ -21,7 +21,7 @@ All three hold up every read. It is enough to hold an answer that shows such a c
 `WitnessGate` looks at an answer once it is made. Cells wait only if their own version is on the list, or the catalog from before the list lacked them. So a read of older steps sends no message more, even beside a writer.
 Answers from the catalog wait if that differs. The node then asks the committer, and collects the bookmarks itself if that is silent. The refusal of a name that is taken waits too.
 
-**Cost.** These are medians from Python in ms, before and after both this and [the nodes' copy of the log](bug-sites-etcd-lost-the-newest-log.md), which has since been undone. Two clusters of three took turns on one machine at a load of 45, for three runs.
+**Cost.** These are medians from Python in ms, before and after both this and [the nodes' copy of the log](sites-etcd-lost-the-newest-log.md), which has since been undone. Two clusters of three took turns on one machine at a load of 45, for three runs.
 
 | Call | Before | After |
 | --- | --- | --- |
@@ -35,7 +35,7 @@ If the archive and a third machine fail while a commit is under way, reads of it
 
 **Left.** The marks that say which steps are whole are not held back, and nor are revocations or the nodes' own expiry of history.
 
-**Tests.** `SpareBookmark.*` fails with the planted bug `commit-unwitnessed`, and `UnwitnessedCommit.IsHiddenFromReaders` with `show-unwitnessed`. See also `UnwitnessedWrite.*`. At first the gate [starved readers](bugs/reads-starved-behind-a-slow-pulse.md).
+**Tests.** `SpareBookmark.*` fails with the planted bug `commit-unwitnessed`, and `UnwitnessedCommit.IsHiddenFromReaders` with `show-unwitnessed`. See also `UnwitnessedWrite.*`. At first the gate [starved readers](reads-starved-behind-a-slow-pulse.md).
 
 ## The late machine
 

@@ -1,6 +1,6 @@
 # One hour counted as two times, and two times as one
 
-**Found by** testers, which were models, in three rounds after [the first fix](bugs/upsert-stored-a-time-twice.md). The fixer found the last row.
+**Found by** testers, which were models, in three rounds after [the first fix](upsert-stored-a-time-twice.md). The fixer found the last row.
 
 | How it showed | Cause |
 | --- | --- |

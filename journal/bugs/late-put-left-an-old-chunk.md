@@ -1,6 +1,6 @@
 # An overtaken writer left an old chunk in S3
 
-**Found by** the model that designed [the claims](claiming-a-destination.md), which left it open.
+**Found by** the model that designed [the claims](../claiming-a-destination.md), which left it open.
 
 **How it showed.** A mirror was paused amid a put, and another machine took over and wrote newer cells. The put then landed, and the first mirror was killed before it could say so.
 
