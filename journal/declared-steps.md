@@ -31,7 +31,8 @@ A program that writes half a step of `zeta(n, x)`, and one that writes the wet r
 | **Refuse, and name the array** | Right | Refused until its other rows are written |
 
 The refusal had been tried before, and undone because a depth stopped a mirror. We took it again, since a wrong answer is worse, the remedy is one line, and a mirror that follows just waits. A group that holds cycles is exempt: its own arrays are static by that declaration.
-An array that has cells in every row, and no sign of steps, is static by definition.
+At first any array with cells in every row passed, so a run that was made at its full length showed its last step half written. That row must now be whole too, as far as the log's count of its cells tells.
+An array that is written whole and has no sign of steps is static by definition: its requests are those of a finished depth.
 
 A mirror also refuses a run that only the note declares, while it has cells and has published none. To show it as empty would hide a static table that was grown by hand.
 

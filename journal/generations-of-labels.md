@@ -49,10 +49,13 @@ a condition there would refuse the plain case, in which one process stores the v
 
 Coordinates that are no indexes are not compared with a part's values. The stored ones that those values bring must only stay as they are until the commit.
 
-## What is left
+## Clocks that nothing declares
 
-A plain overwrite of an undeclared clock restarts nothing, so no read hears of it, as in 0.6.0. One try had the writer report it as a new label, and the log restart the arrays beside it.
-That mended the case. But any variable of dates counts as a clock where the run has no coordinate, and `to_upwell` could then no longer overwrite such a variable with dask's blocks. A fix needs runs to declare their clocks.
+In 0.6.0 a plain overwrite of such a clock, as WRF's `Times`, restarted nothing, so no read heard of it. One try had the writer report it as a new label. But any variable of dates counts as a clock where the run has no coordinate,
+and `to_upwell` could then no longer overwrite such a variable with dask's blocks. We took that to mean that runs must declare their clocks.
+
+They need not. The log now makes the readers' guess itself, with `SeemsToBeClock`, and raises the generation and restarts the arrays beside it only once the commit has been accepted. So no part meets a new condition, and old clients are covered too.
+A writer only compares the dates, so that those which stay the same refuse no reader. The price is that the guess is fixed with level 7.
 
 ## Cost
 

@@ -62,6 +62,18 @@ A stored mark also closed a hole. The first check looked only at what one commit
 It has no published or withdrawn steps along its run's dimension, so a rerun that wrote part of it kept the rest. To empty it with the model's first write would lose inputs again. So the marks are now kept by axis, and a group's `unpublish` sets them along the run's dimension.
 They end when the run's variables have all published the step. A late one cannot withhold cells along that axis, so the model's first write empties it, as an append does for any late variable.
 
+## What a job has read
+
+A job may read a step, before the restart or while it is withdrawn, and store a late variable from it after the rerun. We asked whether the client could carry the generation that it had read. It cannot do so unasked.
+
+Let one process read the old step, and another write the late variable after the rerun. If they are two of dask's workers, or two programs with a file between them, the result is stale. If they are a viewer and the model's own diagnostics, it is right.
+Both send the same requests, but for the values of cells, and the writing client has read nothing in either. So any rule treats them alike, and one that refuses the first refuses every late write to a step that was ever restarted.
+
+A rule for one connection alone would be a guess too. A model that reads its old state and then writes diagnostics from memory makes the same calls as the stale job. A mark on the values fails sooner, since NumPy's arithmetic drops it.
+
+So the job must say what it relies on, and a ticket does that already. It prepares one that publishes its step, reads with `published=True`, and commits the ticket with its result. A restart after the ticket refuses the commit.
+After an earlier one, the read gives only what has been published again. We had advised `published=True` alone, which misses a job that reads just before the restart.
+
 ## Choices at the edges
 
 - **A step that nobody has written since comes back whole when it is published.** It mixes nothing, and it is how a mistaken `unpublish` is undone.
@@ -76,4 +88,3 @@ They end when the run's variables have all published the step. A late one cannot
 - While a cluster is still at level 6, a write to a freed step raises `Dropped`, and a step keeps the cells that are not written again.
 - A slow rank's `unpublish` that comes after the step has been published again is a restart like any other, and empties it. A step that is published before all ranks have written was not whole.
 - A variable that is published by itself before the rerun has written anything there keeps its old cells. That says what `keep_cells` says, and leaves the state of a restart that never covered it.
-- A late variable's job may compute from a withdrawn step, and publish or commit its result after the rerun. The log sees no reads, so it cannot tell that from a result of the new step. Compute from `published=True`, which refuses withdrawn steps.

@@ -76,8 +76,8 @@ struct ArrayInfo {
   std::vector<Range> mixed = {};  // They may hold two runs' cells, so they cannot be published.
   // Withdrawn steps that were written under other `units` than it has.
   std::vector<Range> redated = {};
-  // It has grown, and its last step is neither published nor wholly written.
-  bool is_growing = false;
+  // It has grown or has cells, but its last step is neither published nor wholly written.
+  bool is_unfinished = false;
   // Rises whenever steps are withdrawn or taken again, which is when their labels may change.
   std::int64_t restarts = 0;
   // By first step, a version no earlier than the last withdrawal from there on.

@@ -26,7 +26,7 @@ All three ran before the last of those fixes. The third was judged from its reco
 ## Steps
 
 Ten finds came from the first design, in which a write emptied its step in all of the run's variables. Two were losses that 0.6.0 did not have: a rerun erased `lat(time)`,
-and a slow rank's `unpublish` erased a quick one's tile. So a write now empties only its own variable. The second loss is left, as a known issue.
+and a slow rank's `unpublish` erased a quick one's tile. So a write now empties only its own variable. [The second loss](../one-model-of-steps.md#a-second-unpublish) was fixed later.
 
 These held, on that first design: 62 random histories of revived steps with attached files, layouts, eviction, snapshots, reverts, restores, mirrors and the server;
 254 reruns beside readers, with three nodes killed; 40 runs that 0.6.0 wrote, upgraded and restarted; and about 5,000 reads while labels changed. **No tester has run those on the final design.**
@@ -37,10 +37,7 @@ At `30422749`, 25 of the 26 scripts of the core, steps and files exited with 0. 
 
 ## Leads
 
-- **A second `unpublish`.** The log cannot tell a slow rank from a second crash, but it could refuse the next write by index until the caller says which it is. That turns a silent loss into an error, and costs a model that crashes twice an argument.
-- By reading, a variable that is published by itself before its group's `publish` can bring its old step back beside the others' new ones.
 - A file's exact time in a series of `float32` days could be told from a float, as xarray's already is.
-- An undeclared run that has published nothing, has cells in every row and shows no sign of steps counts as a static field.
 - The simulator's rerunner leaves no variable out, so it never meets the refusal to publish a step that mixes two runs.
 - The gate does not hold back write marks, refusals of staging or revocations. A cluster that has just grown from one machine to two is safe from an old disk only after the next pulse.
 - The stateful readers now allow a refusal after a revert, or after a time has been changed back. No second reader has seen that, nor the changes to `test_served_values.py` and to the test of means that lack their last step.

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "client/cluster/metadata.h"
 #include "client/read/read.h"
+#include "grid/step_signs.h"
 #include "log/datasets/relabelling.h"
 #include "log/datasets/step_rules.h"
 #include "log/records/region_lists.h"
@@ -202,9 +203,12 @@ Task<Result<std::optional<Transaction>>> CompareLabelWrites(Client& client, Name
       UPWELL_CO_LET(is_named, co_await named.IsLabel(client, write, entry, is_further_rank));
       is_label = is_named;
     }
-    if (!is_label &&
-        !(MayDateSteps(entry) && (is_appended || WithdrawnSteps(entry).Touches(write.box[0]))))
-      continue;
+    // The log guards a clock by itself. Comparing spares its readers the dates that stay the same.
+    const bool may_redate =
+        MayDateSteps(entry) &&
+        (is_appended || WithdrawnSteps(entry).Touches(write.box[0]) ||
+         (!GoesToNewSteps(write, entry) && SeemsToBeClock(facts->info.spec, entry.spec.order)));
+    if (!is_label && !may_redate) continue;
     if (!readers.contains(write.array)) {
       UPWELL_CO_LET(reader, co_await OpenArray(client, ArrayId{write.array}));
       readers.emplace(write.array, std::move(reader));

@@ -129,7 +129,7 @@ class StepDimFinder {
       const std::string& dim = array->spec.order;
       if (begun.contains(dim) || (dim == made && !HasWrittenSteps(*array))) continue;
       const bool is_partial =
-          array->is_growing || (!array->unwritten.empty() && HasWrittenSteps(*array));
+          array->is_unfinished || (!array->unwritten.empty() && HasWrittenSteps(*array));
       const bool may_be_static = (holds_cycles || !is_partial) && !(needs_run && made.empty()) &&
                                  (lies_in_run || !MayHaveSteps(group, dim));
       if (may_be_static && dim != made) continue;

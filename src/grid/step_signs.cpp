@@ -3,7 +3,10 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
+#include <boost/algorithm/string/predicate.hpp>
 
+#include "grid/attribute_text.h"
 #include "grid/defaults.h"
 #include "grid/labels.h"
 
@@ -31,6 +34,27 @@ bool IsMadeWithSteps(const ArraySpec& spec) {
   return !spec.scalar &&
          (spec.shape[OrderDimOf(spec)] == 0 || SignInName(spec.order) == StepSign::kTime ||
           (spec.name.ends_with("/" + spec.order) && HoldsTimes(spec)));
+}
+
+bool SeemsToBeClock(const ArraySpec& spec, const std::string& dim) {
+  if (spec.scalar || spec.dims[0] != dim) return false;
+  std::string name = spec.name.substr(spec.name.rfind('/') + 1);
+  std::erase(name, '_');
+  const auto has = [&](const char* word) { return boost::icontains(name, word); };
+  if (spec.dtype.starts_with('S') || spec.dtype.starts_with('U')) {
+    const bool has_rows = spec.dtype == "S1" && spec.dims.size() == 2 && spec.shape[1] > 0;
+    return (has_rows || spec.dims.size() == 1) && (has("time") || has("date") || has("stamp"));
+  }
+  if (spec.dims.size() != 1) return false;
+  const auto is_named = [&](const std::string& kind) {
+    return boost::iequals(name, kind + "time") || boost::iequals(name, kind + "times");
+  };
+  constexpr std::array kKinds{"",    "ocean",      "scrum",   "model",
+                              "sim", "simulation", "elapsed", "valid"};
+  return std::ranges::any_of(kKinds, is_named) || HoldsTimes(spec) ||
+         TextOf(spec.attributes, "axis") == "T" ||
+         TextOf(spec.attributes, "standard_name") == "time" ||
+         (has("time") && boost::icontains(TextOf(spec.attributes, "long_name"), "time since"));
 }
 
 }  // namespace upwell

@@ -1,4 +1,4 @@
-// The one place that reads a dimension's name for a sign of steps.
+// The one place that reads a name for a sign of steps.
 #pragma once
 
 #include <cstdint>
@@ -23,5 +23,9 @@ StepSign SignInName(const std::string& dim);
 // along netCDF's unlimited one, or that is a time by its name or by this coordinate's dates. The
 // log asks it from level 7 on, so another answer needs another level. Requires a whole spec.
 bool IsMadeWithSteps(const ArraySpec& spec);
+
+// Whether a variable seems to date the steps along `dim`, by its name and attributes, as WRF's
+// `Times` does. It only guards readers. The log asks it from level 7 on too.
+bool SeemsToBeClock(const ArraySpec& spec, const std::string& dim);
 
 }  // namespace upwell

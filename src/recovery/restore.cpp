@@ -17,6 +17,7 @@
 #include "log/datasets/step_rules.h"
 #include "log/datasets/windows.h"
 #include "log/records/declarations.h"
+#include "log/state/breadth.h"
 #include "log/state/catalog_rules.h"
 #include "log/state/rounding_rules.h"
 #include "recovery/backup.h"
@@ -63,7 +64,8 @@ Transaction StepStatesOf(const ArrayEntry& array, const ArrayEntry& copy) {
   const std::int64_t length = array.spec.shape[array.layout->order_dim];
   Transaction marks;
   // A step that was written with nothing but fill had no cells to copy. These count all as written.
-  if (!copy.steps.unwritten.runs().empty()) {
+  if (!copy.steps.unwritten.empty() ||
+      (SettledSteps(copy) < length && SettledSteps(array) >= length)) {
     marks.edits = {edit::Publish{id, 0, length}, edit::Unpublish{id, 0, /*keep_cells=*/true},
                    edit::Take{id, 0, length}};
   }

@@ -369,9 +369,10 @@ def test_a_large_source_gets_checksums_that_last(make_cluster, folder, kind, how
         cells = db["d/v"][1]
     except upwell.DataLoss as error:
         assert "has changed" in str(error)
-    else:  # The scrub has noticed first, so the cache has kept its copy, which is the last.
+    else:  # The chunk was listed as lost already, so the cache has kept its last copy.
         assert (cells == 2).all()
-        assert any(loss["cause"] == "source" for loss in losses(cluster))
+        listed = [loss["cells"][0] for loss in losses(cluster) if loss["cause"] == "source"]
+        assert any(start <= 1 < stop for start, stop in listed)
 
 
 def test_the_checksums_of_an_undone_append_do_not_judge_the_next(make_cluster, folder, tmp_path):

@@ -300,7 +300,6 @@ def test_old_readers_stay_guarded_after_many_corrections(store, name, url):
             data.sst[:, at].load()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no read hears of it")
 def test_a_clock_that_nothing_declares_is_guarded(store, name):
     run = store.create_group(f"{name}/m0")
     run.create_array("Times", 0, "S19", dims="time")
@@ -308,8 +307,23 @@ def test_a_clock_that_nothing_declares_is_guarded(store, name):
     run.append({"Times": [f"2027-01-0{day}_00:00:00" for day in (1, 3)], "day": [1, 3]})
     store[name].set_members("m*")
     opened = xr.open_dataset(run, cache=False), xr.open_dataset(store[name], view="cube")
+    run["Times"][:] = run["Times"][:]
+    assert opened[0].day.values.tolist() == [1, 3]
     run["Times"][1], run["day"][1] = "2027-01-04_00:00:00", 4
     for data in opened:
         assert data.day[..., 0] == 1
         with pytest.raises(upwell.Dropped, match="Times"):
             data.day[..., 1].load()
+
+
+def test_dask_overwrites_a_clock_that_nothing_declares(url):
+    def days(first):
+        dates = xr.date_range(f"2027-01-0{first}", periods=4).values
+        return xr.Dataset({"seen": ("time", dates), "day": ("time", first + np.arange(4.0))})
+
+    upwell.to_upwell(days(1), url, order="time")
+    before = xr.open_dataset(url, cache=False)
+    upwell.to_upwell(days(2).chunk(time=1), url, mode="r+")
+    xr.testing.assert_equal(xr.load_dataset(url), days(2))
+    with pytest.raises(upwell.Dropped, match="seen"):
+        before.day.load()

@@ -521,11 +521,12 @@ def test_all_is_compared_once_the_cluster_has_forgotten_its_starts(
     assert chunks_sent(run, target) == ["sst/c/0/0/0"]
 
 
+@pytest.mark.parametrize("rows", [1, 2])
 @pytest.mark.parametrize("beside", ["nothing", "a run"])
-def test_a_field_that_is_written_in_part_is_not_taken_for_static(store, name, target, beside):
+def test_a_field_that_is_written_in_part_is_not_taken_for_static(store, name, target, beside, rows):
     top = new_run(store, name, 2) if beside == "a run" else store.create_group(name)
     zeta = top.create_array("inner/zeta", (2, 4), "f4", dims=("n", "x"))
-    zeta[0, :2] = 1
+    zeta[:rows, :2] = 1
     with pytest.raises(ValueError, match=r"zeta.*set_steps.*write all of it"):
         upwell.mirror_files(top, target)
     zeta[:] = 1

@@ -157,3 +157,19 @@ def test_a_rerun_empties_a_late_variable_that_is_ordered_otherwise(run):
     run["sst"][2] = 12
     run.publish(2)
     np.testing.assert_array_equal(series[0], [1, 1, NAN, 1])
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_ticket_from_before_a_jobs_read_ties_its_result_to_that_run(store, run, restarts):
+    kelvin = run.create_array("kelvin", (4, 4), "f4", dims=("time", "x"))
+    with store.prepare() as claim:
+        claim.publish(kelvin, 3)
+    derived = opened(run).sst[3].values + 273
+    if restarts:
+        run.unpublish(3)
+        add(run, 18)
+    outcome = refused("restarted") if restarts else contextlib.nullcontext()
+    with outcome, store.transaction() as change:
+        change.add_tickets([claim.ticket])
+        change.write(kelvin, 3, derived)
+    np.testing.assert_array_equal(opened(run).kelvin[3, 0], NAN if restarts else 291)

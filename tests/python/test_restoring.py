@@ -305,3 +305,27 @@ def test_a_restore_remembers_whether_withdrawn_cells_are_to_stay(store, name, ba
     assert not backup()(name, f"{name}-back")
     store[f"{name}-back/u"][1, 0] = 2
     np.testing.assert_array_equal(store[f"{name}-back/u"][:], [[1, 1], [2, rest]])
+
+
+@pytest.mark.parametrize("order", ["time", "x"])
+def test_a_restore_remembers_which_steps_would_mix_two_runs(store, name, backup, order):
+    run = store.create_group(name, steps="time")
+    for array, own in {"u": "time", "v": order}.items():
+        run.create_array(array, (2, 2), "f4", dims=("time", "x"), order=own)[:] = 1
+    run.unpublish(1)
+    run["u"][1] = 2
+    assert not backup()(name, f"{name}-back")
+    back = store[f"{name}-back"]
+    with pytest.raises(ValueError, match="keep_cells"):
+        back.publish(1)
+    back["v"][1, 0] = 2
+    back.publish(1)
+    np.testing.assert_array_equal(back["v"][:], [[1, 1], [2, np.nan]])
+
+
+def test_a_restored_field_that_ends_in_fill_is_still_static(store, name, backup, tmp_path):
+    depth = store.create_array(f"{name}/depth", (1, 2), "f4", dims=("y", "x"), chunks=(1, 1))
+    depth[:] = [[5, np.nan]]
+    assert not backup()(name, f"{name}-back")
+    upwell.mirror_files(store[f"{name}-back"], tmp_path / "copy")
+    assert (tmp_path / "copy/depth/c/0/0").exists()

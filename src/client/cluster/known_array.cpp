@@ -22,8 +22,9 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
   info.superseded = rerun.superseded.Ranges();
   info.mixed = rerun.mixed.Ranges();
   info.redated = entry.steps.redated.Ranges();
-  info.is_growing =
-      entry.first_grown != Version{} && SettledSteps(entry) < entry.spec.shape[info.order_dim];
+  const std::int64_t length = entry.spec.shape[info.order_dim];
+  const bool has_begun = entry.first_grown != Version{} || !entry.steps.unwritten.Covers(0, length);
+  info.is_unfinished = has_begun && SettledSteps(entry) < length;
   info.restarts = entry.steps.restarts;
   for (const auto& [from, version] : entry.steps.withdrawals) info.withdrawals[from] = Raw(version);
   info.has_own_window = entry.own_window;

@@ -10,6 +10,7 @@
 #include "base/per_thread.h"
 #include "grid/labels.h"
 #include "grid/meaning.h"
+#include "grid/step_signs.h"
 #include "log/datasets/level6/meaning.h"
 #include "log/datasets/step_rules.h"
 #include "log/records/declarations.h"
@@ -35,6 +36,33 @@ const std::set<std::string>& CachedLabelNames(const PackedAttributes& attributes
   if (slot.digest != attributes.digest())
     slot = {attributes.digest(), LabelNamesIn(attributes.Unpack())};
   return slot.names;
+}
+
+ArraySpec WholeSpecOf(const ArrayEntry& array) {
+  ArraySpec spec = array.spec;
+  spec.attributes = array.attributes.Unpack();
+  return spec;
+}
+
+// True of every variable that a reader takes for its run's clock. See api/step_clocks.h.
+bool MayBeClock(const Catalog& catalog, const ArrayEntry& array) {
+  const std::string& dim = array.spec.order;
+  if (!MayDateSteps(array) || !SeemsToBeClock(WholeSpecOf(array), dim)) return false;
+  const ArrayId* index = catalog.names.Get(ParentOf(array.spec.name) + "/" + dim);
+  if (index == nullptr) return true;
+  const ArraySpec spec = WholeSpecOf(*catalog.Find(*index));
+  return spec.dims != std::vector{dim} || !HoldsTimes(spec);
+}
+
+void AddVariablesDatedBy(const Catalog& catalog, const ArrayEntry& clock,
+                         std::set<ArrayId>& variables) {
+  catalog.ForEachBelow(ParentOf(clock.spec.name), nullptr, std::nullopt,
+                       [&](const NamedEntry& entry) {
+                         if (entry.array && IsVariableOfGroup(*entry.array) &&
+                             std::ranges::count(entry.array->spec.dims, clock.spec.order) > 0)
+                           variables.insert(entry.array->id());
+                         return true;
+                       });
 }
 
 // Quick, and true of every label that a reader shows. Only a field without published steps is
@@ -209,7 +237,8 @@ void NoteUndoneLabels(LogState& state) {
 }
 
 bool OverwritesLabel(const Catalog& catalog, const ArrayEntry& array, const Box& box) {
-  return AreStanding(array, StepsReplaced(array, box)) && LabelTest(catalog).MayBeLabel(array);
+  return AreStanding(array, StepsReplaced(array, box)) &&
+         (LabelTest(catalog).MayBeLabel(array) || MayBeClock(catalog, array));
 }
 
 void NoteRelabelled(LogState& state, const Catalog& before, const CommittedWrite& write,
@@ -220,6 +249,7 @@ void NoteRelabelled(LogState& state, const Catalog& before, const CommittedWrite
   LabelTest is_label(*now);
   std::set<ArrayId> changed;
   std::set<ArrayId> moved;
+  std::set<ArrayId> clocks;
   std::map<std::string, std::set<std::string>> labels;  // By group.
   std::map<ArrayId, std::vector<Box>> replaced;
   const auto is_reverted = [&](ArrayId id) {
@@ -240,7 +270,9 @@ void NoteRelabelled(LogState& state, const Catalog& before, const CommittedWrite
     const bool labels_cells = was_label.MayBeLabel(**old);
     const bool may_redate = has_generations && MayDateSteps(**old) &&
                             (WithdrawnSteps(**old).Touches(steps) || is_reverted(id));
-    if (has_generations && (labels_cells || may_redate)) replaced[id].push_back(box);
+    const bool is_clock = has_generations && !labels_cells && MayBeClock(before, **old);
+    if (has_generations && (labels_cells || may_redate || is_clock)) replaced[id].push_back(box);
+    if (is_clock && AreStanding(**old, steps) && now->Find(id)) clocks.insert(id);
     if (!labels_cells || !AreStanding(**old, steps)) continue;
     changed.insert(id);
     if (const auto array = now->Find(id))
@@ -264,6 +296,7 @@ void NoteRelabelled(LogState& state, const Catalog& before, const CommittedWrite
   for (const auto& [group, own] : labels) {
     if (!group.empty()) AddVariablesUnder(*now, group, own, changed);
   }
+  for (const ArrayId id : clocks) AddVariablesDatedBy(*now, *now->Find(id), changed);
   for (const ArrayId id : moved) {
     if (!is_label.MayBeLabel(*now->Find(id))) changed.insert(id);
   }

@@ -18,7 +18,7 @@ bool MayDateSteps(const ArrayEntry& array);
 // For a recovery. The lost log may have given each label further cells, which readers have seen.
 void NoteUndoneLabels(LogState& state);
 
-// Whether a write of `box` replaces cells of a label.
+// Whether a write of `box` replaces cells of a label, or of what may be a clock.
 bool OverwritesLabel(const Catalog& catalog, const ArrayEntry& array, const Box& box);
 
 // Call once the change has been accepted and installed. `before` is the catalog that it met.

@@ -1,5 +1,5 @@
-// What each edit and each write does to the state of an array's steps. docs/cycles.md has the
-// table.
+// What each edit and each write does to the state of an array's steps. docs/internals/steps.md has
+// the table.
 #pragma once
 
 #include <map>
