@@ -83,3 +83,7 @@ and those machines also run etcd. When they filled, late notaries sent reads to 
 The order of work that follows from this: the notaries' ceiling and that loop, false quarantines, a job's first read, and then the cost of a byte.
 
 The driver had a bug of its own: the machine that publishes left when its own ranks ended, so slower ranks' last writes counted as unfinished. It now waits.
+
+## With a larger panel of notaries
+
+The second question for separate machines: does sharing readers among more seats remove that ceiling, and what gives way next?
