@@ -51,8 +51,8 @@ class DamagedEtcd : public testing::Test {
   }
 
   // Flips the last bit of `text`, wherever the member has stored it. It may still have that in a
-  // buffer, so this goes on until the damage shows. etcd 3.5 keeps a copy of that buffer until
-  // its next write.
+  // buffer, so this goes on until the damage shows after one more write. Until then, etcd 3.5 keeps
+  // a copy of that buffer, and a commit that was under way may yet store a sound page.
   void Flip(int member, const std::string& text) {
     for (;;) {
       cluster.Signal(member, SIGSTOP);
@@ -63,9 +63,9 @@ class DamagedEtcd : public testing::Test {
             .put(static_cast<char>(text.back() ^ 1));
       file.close();
       cluster.Signal(member, SIGCONT);
-      if (!HasTheWholeLog(member)) return;
       std::ignore = RunProgram(
           {"etcdctl", "--endpoints", cluster.options().endpoints[member], "put", "other", ""});
+      if (!HasTheWholeLog(member)) return;
     }
   }
 
