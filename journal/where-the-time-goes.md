@@ -87,3 +87,36 @@ The driver had a bug of its own: the machine that publishes left when its own ra
 ## With a larger panel of notaries
 
 The second question for separate machines: does sharing readers among more seats remove that ceiling, and what gives way next?
+
+These ran on a new set of machines of the same sizes, with the panel of 16 seats and Debian 13's OpenSSL, and without the changes to disks, buffers and the combiner. No read was wrong.
+The old code's run on this set is void, because the driver started it 35 s late. So **the two columns come from different machines,** and each is set beside its own limit.
+
+| At the usual pace | Before | After |
+| --- | --- | --- |
+| Stall share | 0.89% | **0.29%** |
+| Its limit: one bare round trip under the same load | 0.30% | 0.28% (5.0 ms; 99th centile 40) |
+| Median read; 99th centile, ms | 5.5; 179 | 2.4; 57 |
+| Stall between steps; during steps; of first reads; of the newest step, % | 0.49; 0.27; 0.07; 0.06 | 0.17; 0.06; 0.03; 0.03 |
+| Datagrams a second at each notary | 2,350 | 300 |
+| Requests that passed a barrier | 6,400 | 0 |
+| A step is saved: half the machines; 90%; the last, ms | 711; 806; 822 | 939; 968; 991 |
+| Waiting jobs have it: the same | 918; 975; 1,102 | 1,093; 1,198; 1,239 |
+| The median node during a step: programs; kernel; stolen; idle, % | 11; 22; 12; 54 | 11; 22; 4; 64 |
+
+The bare trip goes to one machine, while a read takes the quickest three of five. That is why a read can match it although some reads fetch cells too.
+Steps were slower in this run, and took 737 ms in the run before it on the same machines, so the difference is within their spread. No jobs' machine was last in more than four steps of ten.
+
+| Pace | Stall | Median read; 99th centile, ms | Last rank, s | Idle: nodes; jobs' machines | Barrier reads |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 1.5% (3.9 to 5.3% while all jobs start) | 3.1; 105 | 1.2 | 60%; 53% | 0 |
+| 4, begun 25 s late, so with a backlog of steps | 26% | 22; 2,900 | The backlog shrank | 41%; 14% | 15 |
+
+No healthy node was put in quarantine. At four times the pace the jobs' own machines were nearly full, with the tunnel and the driver's check of each cell, so that row shows the rig's limit as much as the store's.
+
+## What stands in the way
+
+- **Reads at the usual pace are at the round trip.** Only trusting a clock would remove it.
+- **A step takes six to eight times bare TCP's median,** while two thirds of the cores idle. That is coordination, and belongs to the write path. Its waits have not been told apart yet.
+- **A job's first read takes 55 ms,** about 20 round trips.
+- **Each read makes four requests to nodes,** one for each owner. On a network where packets are dear, that and the bytes set the capacity.
+- **The committer handles 5,100 packets a second,** five times the median node's. It will be the next machine to fill.
