@@ -57,6 +57,18 @@ Tiles that overlap or skip the land leave the step mixed, until one write covers
 
 A stored mark also closed a hole. The first check looked only at what one commit published, so a variable that was published by itself, before or after the rerun's write beside it, let old cells show beside new ones.
 
+A tester, which was a model, then found seven ways round this rule. Each now has a test in `test_reruns.py`, which failed first.
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| A slow rank's `resize` erased a late variable's tile. | The append spared doubted steps of other variables only. | It spares them all. |
+| A variable made between the two calls lost its tile. | It had no mark of the first. | It takes its group's. |
+| A late variable mixed two plain restarts. | It never publishes, so its first restart never ended. | The run's publish ends it. |
+| Three ways to publish two reruns together | A write to a doubted step did not begin that step for the run's other variables, and late ones that are ordered otherwise were not checked. | Its first write does, and they are. |
+| The refusal's remedy, `keep_cells`, kept the old cells of all later steps too. | It took off every mark. | At a doubted step it takes off only the doubts. |
+
+The common cause is that a restart belongs to the run, while its marks are kept for each array. One table of steps for each run would end this kind.
+
 ## A variable that is ordered otherwise
 
 It has no published or withdrawn steps along its run's dimension, so a rerun that wrote part of it kept the rest. To empty it with the model's first write would lose inputs again. So the marks are now kept by axis, and a group's `unpublish` sets them along the run's dimension.

@@ -200,8 +200,8 @@ class AppendEditor {
     if (Holds(array.dropped, step) ? !is_withdrawn : Holds(array.unwritten, step)) return false;
     if (RelabelsFor(array, step, start)) return true;
     // A late variable's cells were worked out from the step that is being replaced.
-    return is_withdrawn && !Holds(array.rewritten, step) &&
-           (array.follows || (!table_.KeepsLabels(step, start) && !Holds(array.doubted, step)));
+    return is_withdrawn && !Holds(array.rewritten, step) && !Holds(array.doubted, step) &&
+           (array.follows || !table_.KeepsLabels(step, start));
   }
 
   // Whether they were stored ahead. To write them again would end the addresses that served them.

@@ -173,3 +173,81 @@ def test_a_ticket_from_before_a_jobs_read_ties_its_result_to_that_run(store, run
         change.add_tickets([claim.ticket])
         change.write(kelvin, 3, derived)
     np.testing.assert_array_equal(opened(run).kelvin[3, 0], NAN if restarts else 291)
+
+
+def test_a_slow_ranks_resize_keeps_the_tile_of_a_late_variable(run):
+    kelvin = add_diagnostic(run)
+    for rank in range(2):
+        run.unpublish(3)
+        run.resize(time={"time": [18]})
+        run["sst"][3, rank] = kelvin[3, rank] = 7
+    assert kelvin[3, :2].tolist() == [7, 7]
+
+
+@pytest.mark.parametrize("order", ["time", "x"])
+def test_a_variable_made_between_two_unpublishes_keeps_its_tile(run, order):
+    run.unpublish(3)
+    made = run.create_array("made", (4, 4), "f4", dims=("time", "x"), order=order)
+    made[3, 0] = 7
+    run.unpublish(3)
+    made[3, 1] = 7
+    assert made[3, :2].tolist() == [7, 7]
+
+
+def test_a_restart_after_progress_empties_a_late_variable_that_never_publishes(run):
+    kelvin = add_diagnostic(run)
+    run.unpublish(2)
+    for step in (2, 3):
+        run["sst"][step] = 20
+        run.publish(step)
+        kelvin[step] = 20
+    run.unpublish(3)
+    run["sst"][3] = 30
+    run.publish(3)
+    kelvin[3, :2] = 30
+    np.testing.assert_array_equal(opened(run).kelvin[3], [30, 30, NAN, NAN])
+
+
+def test_a_second_rerun_withholds_what_was_derived_from_the_first(run):
+    kelvin = add_diagnostic(run)
+    run.unpublish(3)
+    run["sst"][3] = 20
+    run.unpublish(3)
+    kelvin[3] = run["sst"][3]
+    run["sst"][3] = 30
+    run.publish(3)
+    assert opened(run).kelvin[3].isnull().all()
+
+
+def test_a_second_rerun_is_not_published_beside_a_late_variable_of_the_first(run):
+    other = run.create_array("other", (4, 4), "f4", dims=("time", "x"), order="x")
+    run.unpublish(3)
+    run["sst"][3] = other[3] = 20
+    run.unpublish(3)
+    run["sst"][3] = 30
+    with refused():
+        run.publish(3)
+    other[3] = 30
+    run.publish(3)
+
+
+def test_a_second_rerun_is_not_published_beside_what_the_first_published_alone(store, name):
+    run = pair(store, name)
+    run.unpublish(1)
+    run["sst"][1] = run["wind"][1] = 20
+    run["sst"].publish(1)
+    run.unpublish(1)
+    run["wind"][1] = 30
+    with refused():
+        run.publish(1)
+
+
+def test_keeping_a_doubted_step_keeps_no_later_ones(run):
+    for rank in range(2):
+        run.unpublish(2)
+        run["sst"][2, rank] = 7
+    run.unpublish(2, keep_cells=True)
+    run.publish(2)
+    run["sst"][3, :2] = 7
+    run.publish(3)
+    np.testing.assert_array_equal(opened(run).sst[3], [7, 7, NAN, NAN])

@@ -112,6 +112,13 @@ bool FillsItsSteps(const CommittedWrite::Part& part, int axis) {
   return true;
 }
 
+// The steps that keep cells from between two calls of `unpublish`, and have had no write since.
+RangeSet UntalliedSteps(const RerunMarks& marks) {
+  RangeSet steps = marks.mixed - marks.superseded;
+  for (const auto& [step, tally] : marks.tallies) steps.Remove(step, step + 1);
+  return steps;
+}
+
 // Nothing tells whether a variable that the model has left alone is its input, or its old output.
 Status CheckNotMixed(const ArrayEntry& array, int axis, const RerunMarks& marks,
                      const RangeSet& published) {
@@ -173,8 +180,24 @@ class Renewal::Planner {
       : before_(before), after_(after), change_(change), steps_(steps) {
     for (const pb::Edit& edit : change.edits()) {
       if (edit.has_history()) renews_ = false;  // A revert brings back cells with their marks.
-      if (edit.has_unpublish())
-        withdrawals_[ArrayId{edit.unpublish().array()}].push_back(&edit.unpublish());
+      if (!edit.has_unpublish()) continue;
+      const ArrayId id{edit.unpublish().array()};
+      withdrawals_[id].push_back(&edit.unpublish());
+      const auto old = before.Find(id);
+      if (!old || !IsVariableOfGroup(*old) || old->steps.late) continue;
+      if (const auto from = old->steps.RerunAlong(old->layout->order_dim).from)
+        restarts_.try_emplace({ParentOf(old->spec.name), old->spec.order}, *from);
+    }
+  }
+
+  // An array that was made between two calls of `unpublish` meets the second as its group does.
+  void AddNewcomers() {
+    if (restarts_.empty() || !renews_) return;
+    for (const auto& [id, edits] : withdrawals_) {
+      const auto old = before_.Find(id), now = after_.Find(id);
+      if (!old || !now || !edits.back()->supersedes()) continue;
+      const int axis = MarkedAxis(*old, *edits.back());
+      if (MissedRestart(*old, axis)) StepsOf(*now, axis);
     }
   }
 
@@ -196,6 +219,8 @@ class Renewal::Planner {
           (!part.clears() && !AddAmong(steps, met.superseded, own.written))) {
         return TooScattered(array);
       }
+      if (!part.clears() && !AddAmong(steps, UntalliedSteps(met), own.resumed))
+        return TooScattered(array);
       TallyWrite(part.array->shape, part.box, axis, own.marks);
     }
     return {};
@@ -206,13 +231,13 @@ class Renewal::Planner {
     std::map<RunFinder::Run, RangeSet> begun;
     for (auto& [place, own] : steps_) {
       const ArrayEntry& array = *after_.Find(place.first);
-      if (own.renewed.empty()) continue;
+      if (own.renewed.empty() && own.resumed.empty()) continue;
       own.is_label = runs().IsLabel(array, place.second);
       if (own.is_label) {
         own.written = {};
       } else if (IsVariableOfGroup(array) && !array.steps.late) {
         RangeSet& steps = begun[runs().RunOf(array, place.second)];
-        steps = steps | own.written;
+        steps = steps | own.written | own.resumed;
       }
     }
     for (const auto& [run, steps] : begun) {
@@ -235,14 +260,20 @@ class Renewal::Planner {
         own->second.published = own->second.published | steps;
       if (!edit.publish().if_written()) UPWELL_TRY(CheckPublished(*now, order, steps));
     }
-    // An array that is ordered otherwise publishes nothing itself, and shows with its run.
+    // An array that is late or ordered otherwise may publish nothing, and shows with its run.
     for (const RunFinder::Run& run : restarted) {
       std::optional<RangeSet> published;
       for (const auto& [array, axis] : runs().MembersOf(run)) {
-        if (axis == array->layout->order_dim || !array->steps.reruns.contains(axis)) continue;
+        const bool is_ordered = axis == array->layout->order_dim;
+        if ((is_ordered && !array->steps.late) || !array->steps.reruns.contains(axis)) continue;
         if (!published) published = runs().PublishedIn(after_, run);
-        if (!array->steps.late) UPWELL_TRY(CheckPublished(*array, axis, *published));
         RerunMarks marks = array->steps.reruns.at(axis);
+        if (is_ordered) {
+          if (renews_ && marks.from && *marks.from < published->stop())
+            StepsOf(*array, axis).ends_restart = true;
+          continue;
+        }
+        UPWELL_TRY(CheckPublished(*array, axis, *published));
         NotePublished(*published, marks);
         if (steps_.contains({array->id(), axis}) || marks != array->steps.reruns.at(axis))
           StepsOf(*array, axis).published = *published;
@@ -254,6 +285,15 @@ class Renewal::Planner {
  private:
   RunFinder& runs() { return runs_ ? *runs_ : runs_.emplace(after_); }
 
+  // Where the array's group restarted, if that is under way and left no mark on the array.
+  std::optional<std::int64_t> MissedRestart(const ArrayEntry& old, int axis) const {
+    const auto restart = restarts_.find({ParentOf(old.spec.name), old.spec.dims[axis]});
+    if (restart == restarts_.end() || old.steps.reruns.contains(axis)) return std::nullopt;
+    const bool is_known = !old.steps.withdrawals.empty() || old.published.stop() > restart->second;
+    if (axis == old.layout->order_dim && is_known) return std::nullopt;
+    return restart->second;
+  }
+
   // The marks that the change's writes meet, even if it also publishes or takes those steps.
   // Withdrawn steps that have been freed count as superseded.
   const RerunMarks& Met(const ArrayEntry& array, int axis) {
@@ -261,6 +301,7 @@ class Renewal::Planner {
     const auto old = is_new && renews_ ? before_.Find(array.id()) : nullptr;
     if (!old) return known->second;
     RerunMarks& marks = known->second = old->steps.RerunAlong(axis);
+    if (const auto from = MissedRestart(*old, axis)) marks.from = from;
     const bool is_ordered = axis == array.layout->order_dim;
     if (!is_ordered && IsVariableOfGroup(array))
       NotePublished(runs().PublishedIn(before_, runs().RunOf(array, axis)), marks);
@@ -319,6 +360,7 @@ class Renewal::Planner {
   bool renews_ = !change_.only_empties();
   std::optional<RunFinder> runs_;  // Most changes need none.
   std::map<ArrayId, std::vector<const pb::Edit::Steps*>> withdrawals_;
+  std::map<RunFinder::Run, std::int64_t> restarts_;  // Under way, by the groups that it withdraws.
   std::map<Place, RerunMarks> met_;
 };
 
@@ -327,6 +369,7 @@ Result<Renewal> Renewal::Of(const LogState& state, const Catalog& after, const p
   Renewal renewal;
   if (state.level < Level::kRelease07) return renewal;
   Planner planner(*state.catalog, after, change, renewal.steps_);
+  planner.AddNewcomers();
   for (const CommittedWrite::Part& part : write.parts) UPWELL_TRY(planner.AddWrite(part));
   planner.BeginSteps();
   UPWELL_TRY(planner.AddPublications());
@@ -397,6 +440,7 @@ Status Renewal::Apply(CatalogDraft& draft) const {
         marks.mixed = own.marks.mixed;
         marks.tallies = own.marks.tallies;
         NotePublished(own.published, marks);
+        if (own.ends_restart) marks.from.reset();
         runs = std::max(marks.superseded.runs().size(), marks.mixed.runs().size());
       });
       return runs > kMaxRenewedRuns ? TooScattered(array) : Status();

@@ -37,11 +37,13 @@ class Renewal {
     RerunMarks marks = {};  // As the change leaves them, had it published nothing.
     RangeSet renewed = {};
     RangeSet written = {};
+    RangeSet resumed = {};           // Written for the first time since a second `unpublish`.
     RangeSet withheld = {};          // They count as not written again.
     RangeSet published = {};         // By it, or by its run if it is ordered otherwise.
     std::int64_t last_written = -1;  // Of all its steps, if some `written` ones are renewed.
     bool is_label = false;           // It keeps its cells.
     bool is_cleared = false;
+    bool ends_restart = false;  // Its run has published since, even if it has not.
   };
 
   Status AddClears(const Catalog& before, const Catalog& after, const CommittedWrite& write);

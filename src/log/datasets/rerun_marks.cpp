@@ -56,14 +56,16 @@ void Supersede(const ArrayEntry& array, const pb::Edit::Steps& unpublish, RerunM
       axis == array.layout->order_dim ? array.steps.unwritten | array.dropped : RangeSet();
   const RangeSet since_last(marks.from.value_or(kMaxExtent), kMaxExtent);
   const RangeSet written = (steps & since_last) - marks.superseded - blank;
-  marks.superseded = marks.superseded - steps;
+  const RangeSet doubted = (marks.mixed - marks.superseded) & steps;
   marks.tallies.erase(marks.tallies.lower_bound(from), marks.tallies.end());
   if (unpublish.supersedes()) {
-    marks.superseded = marks.superseded | (steps - written);
+    marks.superseded = (marks.superseded - steps) | (steps - written);
     marks.mixed = marks.mixed | written;
     marks.from = std::min(from, marks.from.value_or(from));
+  } else if (doubted.Covers(from, from + 1)) {
+    marks.mixed = marks.mixed - doubted;  // It vouches for what was written, and not for the rest.
   } else {
-    marks.superseded = marks.superseded | MarkedRuns(given.superseded(), steps);
+    marks.superseded = (marks.superseded - steps) | MarkedRuns(given.superseded(), steps);
     marks.mixed = (marks.mixed - steps) | MarkedRuns(given.mixed(), steps);
     if (marks.from >= from) marks.from.reset();
   }
