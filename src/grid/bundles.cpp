@@ -13,6 +13,7 @@
 #define HWY_BROKEN_EMU128 0
 #define HWY_DISABLED_TARGETS (HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
 #define HWY_TARGET_INCLUDE "grid/bundles.cpp"
+#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
@@ -24,8 +25,9 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr std::size_t kGroupCells = 16;
 constexpr std::size_t kMaskBytes = sizeof(BundleMask);
-constexpr std::size_t kHasMask = 255;      // In place of a number of edges.
-constexpr int kPlainOcean = 255;           // In place of a shift.
+constexpr std::size_t kHasMask = 255;  // In place of a number of edges.
+constexpr int kPlainOcean = 255;       // In place of a shift.
+constexpr std::size_t kAheadBytes = 2048;
 constexpr std::size_t kShuffleBytes = 16;  // A shuffle moves bytes only within so many.
 
 template <typename T>
@@ -126,6 +128,30 @@ constexpr auto kFieldPlaces = [] {
   }
   return places;
 }();
+
+// Requires 1 to 64.
+HWY_INLINE std::uint64_t BitsAt(const std::byte* mask, std::size_t first, std::size_t count) {
+  const std::size_t shift = first % 64;
+  const std::uint64_t low = LoadValue<std::uint64_t>(mask + first / 64 * 8);
+  const std::uint64_t high = LoadValue<std::uint64_t>(mask + (first + count - 1) / 64 * 8);
+  return (low >> shift | high << 1 << (63 - shift)) & ~std::uint64_t{0} >> (64 - count);
+}
+
+// Only whole lines can pass the caches.
+void Stream(std::span<const std::byte> from, std::byte* to) {
+  constexpr std::size_t kLineBytes = 64;
+  const hn::CappedTag<std::uint8_t, kLineBytes> d;
+  std::size_t at = std::min(from.size(), -reinterpret_cast<std::uintptr_t>(to) % kLineBytes);
+  std::memcpy(to, from.data(), at);
+  for (const std::size_t end = from.size() - (from.size() - at) % kLineBytes; at < end;
+       at += hn::Lanes(d)) {
+    hn::Stream(hn::LoadU(d, reinterpret_cast<const std::uint8_t*>(from.data() + at)), d,
+               reinterpret_cast<std::uint8_t*>(to + at));
+  }
+  std::memcpy(to + at, from.data() + at, from.size() - at);
+}
+
+void EndStreams() { hwy::FlushStream(); }
 
 // A cell of one or two bytes lies in the top of a lane of four, where differences wrap as its own
 // do.
@@ -432,26 +458,54 @@ struct Coder {
     }
   }
 
-  static void Expand(const BundleRoom& ocean, const BundleMask& mask, std::uint64_t land,
-                     std::byte* to) {
+  // Fills one vector's cells by the lowest bits, and gives the ocean's next cell.
+  static HWY_INLINE const std::byte* Spread(const std::byte* from, std::uint64_t word,
+                                            hn::Vec<Narrow> lands, std::byte* to) {
     const Narrow d;
-    const auto lands = hn::Set(d, static_cast<Lane>(land) << kSpareBits);
-    const std::byte* from = ocean.data();
-    for (const std::uint64_t word : mask) {
-      HWY_UNROLL(8)
-      for (std::size_t i = 0; i < 64; i += kNarrowLanes) {
-        const std::array<std::uint8_t, 8> bits{
-            static_cast<std::uint8_t>(word >> i & ((1U << kNarrowLanes) - 1))};
-        const auto spread = Reorder(LoadCells(d, from), kOrders.ranks[bits[0]]);
-        StoreCells(hn::IfThenElse(hn::LoadMaskBits(d, bits.data()), spread, lands), d,
-                   to + i * sizeof(Cell));
-        from += __builtin_popcount(bits[0]) * sizeof(Cell);
-      }
-      to += 64 * sizeof(Cell);
-    }
+    const std::array<std::uint8_t, 8> bits{
+        static_cast<std::uint8_t>(word & ((1U << kNarrowLanes) - 1))};
+    // The processor's own foresight stops at the end of each page.
+    __builtin_prefetch(std::bit_cast<void*>(std::bit_cast<std::uintptr_t>(from) + kAheadBytes));
+    const auto spread = Reorder(LoadCells(d, from), kOrders.ranks[bits[0]]);
+    StoreCells(hn::IfThenElse(hn::LoadMaskBits(d, bits.data()), spread, lands), d, to);
+    return from + __builtin_popcount(bits[0]) * sizeof(Cell);
   }
 
-  static constexpr BundleCoder kCalls{Pack, Scan, Unpack, Expand};
+  // No branch depends on the mask, so a ragged coast costs no more than the open sea.
+  static std::size_t Expand(const MaskedRun& run, std::byte* to) {
+    const auto [mask, first, count, ocean, land] = run;
+    const auto lands = hn::Set(Narrow(), static_cast<Lane>(land) << kSpareBits);
+    const std::byte* from = ocean.data();
+    const auto may_read = [end = from + ocean.size(), &from](std::size_t cells) {
+      return static_cast<std::size_t>(end - from) >= cells * sizeof(Cell);
+    };
+    std::size_t at = 0;
+    for (; at + 64 <= count && may_read(64); at += 64) {
+      const std::uint64_t word = BitsAt(mask, first + at, 64);
+      HWY_UNROLL(8)
+      for (std::size_t i = 0; i < 64; i += kNarrowLanes)
+        from = Spread(from, word >> i, lands, to + (at + i) * sizeof(Cell));
+    }
+    for (; at + kNarrowLanes <= count && may_read(kNarrowLanes); at += kNarrowLanes)
+      from = Spread(from, BitsAt(mask, first + at, kNarrowLanes), lands, to + at * sizeof(Cell));
+    if (at != 0 && at < count && may_read(kNarrowLanes)) {
+      // The last vector ends with the run, and so writes a few cells again.
+      const std::size_t last = count - kNarrowLanes;
+      from -= __builtin_popcountll(BitsAt(mask, first + last, at - last)) * sizeof(Cell);
+      from =
+          Spread(from, BitsAt(mask, first + last, kNarrowLanes), lands, to + last * sizeof(Cell));
+      at = count;
+    }
+    for (; at < count; ++at) {
+      const bool is_ocean = BitsAt(mask, first + at, 1) != 0;
+      StoreValue(to + at * sizeof(Cell),
+                 is_ocean ? LoadValue<Cell>(from) : static_cast<Cell>(land));
+      from += is_ocean ? sizeof(Cell) : 0;
+    }
+    return from - ocean.data();
+  }
+
+  static constexpr BundleCoder kCalls{Pack, Scan, Unpack, Expand, Stream, EndStreams};
 };
 
 [[maybe_unused]] const BundleCoder* CoderFor(std::int64_t cell_bytes) {

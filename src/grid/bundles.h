@@ -1,11 +1,13 @@
-// Packs and unpacks one bundle of the packed form, with the widest vectors that the processor has.
-// docs/internals/formats.md gives the bytes, which are the same on every processor.
+// Packs and unpacks one bundle of the packed form, and puts cells in place, with the widest vectors
+// that the processor has. docs/internals/formats.md gives the bytes, which are the same on every
+// processor.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 namespace upwell {
 
@@ -17,6 +19,16 @@ inline constexpr std::int64_t kBundlePadBytes = 16;
 
 using BundleMask = std::array<std::uint64_t, kBundleCells / 64>;  // Set where a cell is ocean.
 struct alignas(64) BundleRoom : std::array<std::byte, kBundleRoomBytes> {};
+
+// Cells without their land, and what it takes to put that back.
+struct MaskedRun {
+  const std::byte* mask = nullptr;  // In whole words of 64 bits, which are set for ocean.
+  std::size_t first = 0;            // The first cell's bit.
+  std::size_t count = 0;            // Any number of cells.
+  // It starts with the run's own. Whatever follows that may be read, which is quicker.
+  std::span<const std::byte> ocean;
+  std::uint64_t land = 0;
+};
 
 // For cells of one size. `count` is 1 to `kBundleCells`, and no pointer need be aligned.
 struct BundleCoder {
@@ -40,9 +52,12 @@ struct BundleCoder {
   Parts (*scan)(const std::byte* from, const std::byte* limit, std::size_t count, BundleMask& mask);
   // Takes an ocean that `scan` found, with its number of cells. Writes them in whole sixteens.
   void (*unpack)(const std::byte* ocean, std::size_t count, std::byte* to);
-  // Puts the land back among the cells in `ocean`. Writes just `kBundleCells` cells.
-  void (*expand)(const BundleRoom& ocean, const BundleMask& mask, std::uint64_t land,
-                 std::byte* to);
+  // Writes just the run's cells, and gives how many bytes of the ocean they took.
+  std::size_t (*expand)(const MaskedRun& run, std::byte* to);
+  // Copies bytes past the processor's caches, so that the memory at `to` is not read first. Call
+  // `end_streams` before another thread may see them.
+  void (*stream)(std::span<const std::byte> from, std::byte* to);
+  void (*end_streams)();
 };
 
 }  // namespace upwell

@@ -8,6 +8,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <functional>
 
 #include "base/check.h"
 #include "grid/copy.h"
@@ -24,9 +25,10 @@ using Word = std::uint64_t;
 constexpr std::int64_t kWordBytes = sizeof(Word);
 constexpr std::int64_t kWordBits = 64;
 constexpr std::size_t kLineBytes = 64;
-constexpr std::size_t kStretchesAhead = 8;
+constexpr std::size_t kStretchesAhead = 16;
 constexpr std::size_t kMostFetchedBytes = 1024;  // From there on, the processor sees the pattern.
 constexpr std::int64_t kIndexHeadBytes = 64;     // At most, beside a count for each word.
+constexpr std::int64_t kLeastStreamedBytes = 3 * kLineBytes;  // A shorter row has few whole lines.
 // A mask must save this part of the bytes, since its cells take longer to copy.
 constexpr std::int64_t kLeastSavingDivisor = 16;
 // Packing must save this part of the ocean too, or the masked form is kept in its place.
@@ -169,13 +171,59 @@ void ForEachStretch(const Box& part, const std::array<Placement, 2>& placements,
   visit(first[0], first[1], count);
 }
 
+// The same, but `foresee` is called a few turns earlier, and gives the argument of `visit`. It has
+// the processor fetch what will be needed, since that does not foresee the gaps between rows.
+template <typename Foresee, typename Visit>
+void ForEachStretch(const Box& part, const std::array<Placement, 2>& placements, Foresee foresee,
+                    Visit visit) {
+  std::array<decltype(foresee(0L, 0L, 0L)), kStretchesAhead> ahead;
+  std::size_t found = 0;
+  ForEachStretch(part, placements, [&](auto first, auto target, auto count) {
+    auto& slot = ahead[found % ahead.size()];
+    if (found++ >= ahead.size()) visit(slot);
+    slot = foresee(first, target, count);
+  });
+  for (std::size_t i = found - std::min(found, ahead.size()); i < found; ++i)
+    visit(ahead[i % ahead.size()]);
+}
+
+// Writes the part's rows past the caches. `cells(first, count, room)` gives that many cells, which
+// fit the room, and may make them there.
+template <typename Cells>
+void StreamRows(const Box& part, const std::array<Placement, 2>& placements,
+                std::int64_t cell_bytes, std::byte* to, Cells cells) {
+  const BundleCoder& coder = BundleCoder::For(1);
+  BundleRoom room;
+  const std::int64_t most = kBundleCells * kWordBytes / cell_bytes;
+  const auto fetch_ends = [&](std::int64_t first, std::int64_t target, std::int64_t count) {
+    // The lines that it shares with other rows do pass through the caches.
+    for (const std::byte* end : {to + target * cell_bytes, to + (target + count) * cell_bytes}) {
+      if (reinterpret_cast<std::uintptr_t>(end) % kLineBytes != 0) __builtin_prefetch(end, 1);
+    }
+    return std::array{first, target, count};
+  };
+  ForEachStretch(part, placements, fetch_ends, [&](std::array<std::int64_t, 3> stretch) {
+    auto [first, target, count] = stretch;
+    for (std::int64_t some = 0; count > 0; first += some, target += some, count -= some) {
+      std::byte* const out = to + target * cell_bytes;
+      const std::int64_t lead = reinterpret_cast<std::uintptr_t>(out) % kLineBytes / cell_bytes;
+      some = count <= most ? count : most - lead;
+      coder.stream({cells(first, some, room.data()), static_cast<std::size_t>(some * cell_bytes)},
+                   out);
+    }
+  });
+  coder.end_streams();
+}
+
 }  // namespace
 
 // Finds cells in the masked form or the packed one.
 class ChunkCells::View {
  public:
   explicit View(const ChunkCells& cells)
-      : cell_bytes_(cells.index_->cell_bytes), kept_before_(cells.index_->kept_before.data()) {
+      : coder_(BundleCoder::For(cells.index_->cell_bytes)),
+        cell_bytes_(cells.index_->cell_bytes),
+        kept_before_(cells.index_->kept_before.data()) {
     if (cells.is_packed()) {
       reader_.emplace(cells.packed());
       land_ = reinterpret_cast<const std::byte*>(&cells.packed().land());
@@ -183,7 +231,8 @@ class ChunkCells::View {
     } else {
       land_ = cells.bytes_.data();
       mask_ = land_ + kWordBytes;
-      ocean_ = land_ + HeadBytes(cells.index_->cell_count);
+      next_ocean_ = ocean_ = land_ + HeadBytes(cells.index_->cell_count);
+      end_ = land_ + cells.bytes_.size();
     }
   }
 
@@ -222,56 +271,43 @@ class ChunkCells::View {
     std::span<const std::byte> ocean;
   };
 
-  // Has the processor fetch each stretch a few turns early, since it does not foresee the gaps.
+  // Requires the masked form.
   template <typename Visit>
   void ReadStretches(const Box& part, const std::array<Placement, 2>& placements,
                      Visit visit) const {
-    std::array<Stretch, kStretchesAhead> ahead;
-    std::size_t found = 0;
-    ForEachStretch(part, placements, [&](auto first, auto target, auto count) {
+    const auto fetch = [&](std::int64_t first, std::int64_t target, std::int64_t count) {
       const std::span ocean(OceanFrom(first), OceanFrom(first + count));
       for (std::size_t at = 0; at < std::min(ocean.size(), kMostFetchedBytes); at += kLineBytes)
         __builtin_prefetch(&ocean[at]);
       if (!ocean.empty()) __builtin_prefetch(&ocean.back());
-      Stretch& slot = ahead[found % ahead.size()];
-      if (found++ >= ahead.size()) visit(slot);
-      slot = {first, target, count, ocean};
-    });
-    for (std::size_t i = found - std::min(found, ahead.size()); i < found; ++i)
-      visit(ahead[i % ahead.size()]);
+      return Stretch{first, target, count, ocean};
+    };
+    ForEachStretch(part, placements, fetch, visit);
   }
 
-  template <typename Cell>
-  void Expand(std::int64_t first, std::int64_t count, const std::byte* from, std::byte* to) const {
-    std::array<Cell, kLineBytes / sizeof(Cell)> line;
-    line.fill(static_cast<Cell>(LoadWord(land_)));
-    const std::byte* const end = to + count * sizeof(Cell);
-    ForEachRun(mask_, first, first + count, [&](std::int64_t, std::int64_t run, bool is_ocean) {
-      std::byte* const stop = to + run * sizeof(Cell);
-      if (is_ocean) {
-        std::memcpy(to, from, stop - to);
-        from += stop - to;
-      } else {
-        // What a whole line writes past the run, the next runs write again.
-        for (; to < stop && end - to >= std::int64_t{kLineBytes}; to += sizeof line)
-          std::memcpy(to, line.data(), sizeof line);
-        if (to < stop) std::memcpy(to, line.data(), stop - to);
-      }
-      to = stop;
-    });
-  }
-
-  template <typename Cell>
-  void CopyRows(const Box& part, const std::array<Placement, 2>& placements, std::byte* to) {
+  // Gives `to`.
+  std::byte* Copy(std::int64_t first, std::int64_t count, std::byte* to) {
     if (reader_) {
-      return ForEachStretch(part, placements, [&](auto first, auto target, auto count) {
-        reader_->Copy(first, count, to + target * sizeof(Cell));
-      });
+      reader_->Copy(first, count, to);
+      return to;
     }
-    ReadStretches(part, placements, [&](const Stretch& stretch) {
-      Expand<Cell>(stretch.first, stretch.count, stretch.ocean.data(),
-                   to + stretch.target * sizeof(Cell));
-    });
+    if (std::exchange(next_cell_, first + count) != first) next_ocean_ = OceanFrom(first);
+    next_ocean_ += coder_.expand({mask_,
+                                  static_cast<std::size_t>(first),
+                                  static_cast<std::size_t>(count),
+                                  {next_ocean_, end_},
+                                  LoadWord(land_)},
+                                 to);
+    return to;
+  }
+
+  void CopyRows(const Box& part, const std::array<Placement, 2>& placements, std::byte* to) {
+    const auto copy = [&](auto first, auto target, auto count) {
+      Copy(first, count, to + target * cell_bytes_);
+    };
+    if (reader_) return ForEachStretch(part, placements, copy);
+    ReadStretches(part, placements,
+                  [&](const Stretch& at) { copy(at.first, at.target, at.count); });
   }
 
   // As `ReadStretches`, for either form. Requires a mask.
@@ -296,6 +332,10 @@ class ChunkCells::View {
   const std::byte* land_;
   const std::byte* mask_;  // Null if packed cells have no land.
   const std::byte* ocean_ = nullptr;
+  const std::byte* end_ = nullptr;
+  std::int64_t next_cell_ = 0;  // Where the last copy ended.
+  const std::byte* next_ocean_ = nullptr;
+  const BundleCoder& coder_;
   std::int64_t cell_bytes_;
   const std::uint32_t* kept_before_;
 };
@@ -369,33 +409,37 @@ std::size_t ChunkCells::size() const {
 Bytes ChunkCells::Plain() const {
   if (index_ == nullptr) return bytes_;
   Bytes plain = Bytes::Allocate(index_->cell_count * index_->cell_bytes);
-  if (is_packed()) {
-    packed().Unpack(plain.mutable_data());
-    return plain;
-  }
-  const View view(*this);
-  WithCell(index_->cell_bytes, [&]<typename Cell>(Cell) {
-    view.Expand<Cell>(0, index_->cell_count, view.OceanFrom(0), plain.mutable_data());
-  });
+  View(*this).Copy(0, index_->cell_count, plain.mutable_data());
   return plain;
 }
 
 void ChunkCells::CopyTo(const Layout& layout, const Box& part, const Box& whole, const Box& to_box,
-                        std::byte* to) const {
-  if (is_plain()) return CopyCells(part, whole, bytes_.data(), to_box, to, layout.cell_bytes());
+                        std::byte* to, Use use) const {
+  const std::int64_t cell_bytes = layout.cell_bytes();
+  const bool streams = use == Use::kLater && HasIntegerSize(cell_bytes) &&
+                       part[RowDim(part)].count() * cell_bytes >= kLeastStreamedBytes;
+  if (is_plain() && !streams) return CopyCells(part, whole, bytes_.data(), to_box, to, cell_bytes);
   if (empty()) {
     UPWELL_CHECK(part.cell_count() == to_box.cell_count(), "fill for a part of {}",
                  ToString(to_box));
-    return FillCells(std::span(to, part.cell_count() * layout.cell_bytes()), layout.fill_value);
+    return FillCells(std::span(to, part.cell_count() * cell_bytes), layout.fill_value);
   }
   UPWELL_CHECK(
-      whole.cell_count() == index_->cell_count && IsPartOf(part, whole) && IsPartOf(part, to_box),
+      whole.cell_count() == (is_plain() ? std::ssize(bytes_) / cell_bytes : index_->cell_count) &&
+          IsPartOf(part, whole) && IsPartOf(part, to_box),
       "{} from {} to {}", ToString(part), ToString(whole), ToString(to_box));
-  View view(*this);
   const std::array placements{Placement(part, whole), Placement(part, to_box)};
-  WithCell(index_->cell_bytes, [&]<typename Cell>(Cell) {
-    if (HasUnbrokenRows(part, placements[0]) && HasUnbrokenRows(part, placements[1]))
-      return view.CopyRows<Cell>(part, placements, to);
+  const bool by_rows = HasUnbrokenRows(part, placements[0]) && HasUnbrokenRows(part, placements[1]);
+  if (is_plain()) {
+    if (!by_rows) return CopyTo(layout, part, whole, to_box, to);
+    return StreamRows(part, placements, cell_bytes, to,
+                      [&](auto first, auto, auto) { return bytes_.data() + first * cell_bytes; });
+  }
+  View view(*this);
+  if (by_rows && streams)
+    return StreamRows(part, placements, cell_bytes, to, std::bind_front(&View::Copy, &view));
+  if (by_rows) return view.CopyRows(part, placements, to);
+  WithCell(cell_bytes, [&]<typename Cell>(Cell) {
     const int dim = RowDim(part);
     ForEachRow(part, placements, [&, count = part[dim].count()](const auto& starts) {
       for (std::int64_t i = 0; i < count; ++i) {
@@ -448,28 +492,47 @@ std::int64_t ChunkCells::MaskedBytes(const Layout& layout, const Box& part,
 
 void ChunkCells::CutMasked(const Layout& layout, const Box& part, const Box& whole,
                            std::span<std::byte> out) const {
-  std::byte* to = std::fill_n(out.data(), HeadBytes(part.cell_count()), std::byte{});
-  std::memcpy(out.data(),
-              empty() ? std::as_bytes(std::span(layout.fill_value)).data() : View(*this).land(),
-              layout.cell_bytes());
-  const auto set_bits = [mask = out.data() + kWordBytes](std::int64_t index, Word bits) {
-    bits |= LoadWord(mask + index * kWordBytes);
-    std::memcpy(mask + index * kWordBytes, &bits, kWordBytes);
-  };
-  if (!empty()) {
-    View view(*this);
-    const std::array placements{Placement(part, whole), Placement(part, part)};
-    view.ReadOceans(part, placements, [&](const View::Stretch& stretch) {
-      auto [first, target, count, ocean] = stretch;
-      to = std::copy_n(ocean.data(), ocean.size(), to);
-      for (std::int64_t bits = 0; count > 0; first += bits, target += bits, count -= bits) {
-        bits = std::min(count, kWordBits - target % kWordBits);
-        set_bits(target / kWordBits, view.BitsAt(first, bits) << (target % kWordBits));
-      }
-    });
-  }
+  std::byte* const to = CutOcean(part, whole, CutMaskHead(layout, part, whole, out.data()));
   UPWELL_CHECK(to == out.data() + out.size(), "{} has {} bytes as a mask, not {}", ToString(part),
                to - out.data(), out.size());
+}
+
+std::int64_t ChunkCells::MaskHeadBytes(const Box& part) { return HeadBytes(part.cell_count()); }
+
+std::byte* ChunkCells::CutMaskHead(const Layout& layout, const Box& part, const Box& whole,
+                                   std::byte* to) const {
+  if (empty()) {
+    std::byte* const end = std::fill_n(to, MaskHeadBytes(part), std::byte{});
+    std::memcpy(to, layout.fill_value.data(), layout.cell_bytes());
+    return end;
+  }
+  const auto put = [&to](Word word) {
+    std::memcpy(std::exchange(to, to + kWordBytes), &word, kWordBytes);
+  };
+  const View view(*this);
+  put(LoadWord(view.land(), layout.cell_bytes()));
+  Word word = 0;
+  std::int64_t filled = 0;
+  const std::array placements{Placement(part, whole), Placement(part, part)};
+  ForEachStretch(part, placements, [&](auto first, auto /*target*/, auto count) {
+    for (std::int64_t some = 0; count > 0; first += some, count -= some) {
+      some = std::min(count, kWordBits - filled);
+      word |= view.BitsAt(first, some) << filled;
+      filled = (filled + some) % kWordBits;
+      if (filled == 0) put(std::exchange(word, 0));
+    }
+  });
+  if (filled != 0) put(word);
+  return to;
+}
+
+std::byte* ChunkCells::CutOcean(const Box& part, const Box& whole, std::byte* to) const {
+  if (empty()) return to;
+  View(*this).ReadOceans(part, {Placement(part, whole), Placement(part, part)},
+                         [&](const View::Stretch& stretch) {
+                           to = std::copy_n(stretch.ocean.data(), stretch.ocean.size(), to);
+                         });
+  return to;
 }
 
 }  // namespace upwell

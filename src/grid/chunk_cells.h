@@ -51,9 +51,11 @@ class ChunkCells {
 
   // Every cell, in a new buffer unless it is plain. Empty if every cell is fill.
   Bytes Plain() const;
-  // As `CopyCells` does.
+  // As `CopyCells` does. Cells that are used `kLater` would have left the processor's caches by
+  // then, so they go straight to memory, which takes a third of the time.
+  enum class Use : std::uint8_t { kSoon, kLater };
   void CopyTo(const Layout& layout, const Box& part, const Box& whole, const Box& to_box,
-              std::byte* to) const;
+              std::byte* to, Use use = Use::kSoon) const;
   // As `GatherCells` does for points.
   void Gather(const Layout& layout, std::span<const std::int64_t> points,
               std::span<const std::int64_t> offsets, std::byte* to) const;
@@ -63,6 +65,12 @@ class ChunkCells {
   // Requires room of just that size.
   void CutMasked(const Layout& layout, const Box& part, const Box& whole,
                  std::span<std::byte> out) const;
+  // The same in turns: first what comes before the ocean, and then the ocean of boxes that make up
+  // the part in C order. Each gives the end of what it wrote.
+  static std::int64_t MaskHeadBytes(const Box& part);
+  std::byte* CutMaskHead(const Layout& layout, const Box& part, const Box& whole,
+                         std::byte* to) const;
+  std::byte* CutOcean(const Box& part, const Box& whole, std::byte* to) const;
 
  private:
   struct Index {

@@ -172,7 +172,8 @@ void PackedCells::UnpackBundle(std::int64_t bundle, std::byte* to) const {
   if (places_[bundle].ocean_count == CellsIn(bundle)) return UnpackOcean(bundle, to);
   BundleRoom ocean;
   UnpackOcean(bundle, ocean.data());
-  coder_->expand(ocean, masks_[bundle], land_, to);
+  const auto mask = std::as_bytes(std::span(masks_[bundle]));
+  coder_->expand({mask.data(), 0, kBundleCells, ocean, land_}, to);
 }
 
 void PackedCells::Unpack(std::byte* to) const { Reader(*this).Copy(0, cell_count_, to); }

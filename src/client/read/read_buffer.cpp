@@ -63,7 +63,8 @@ bool ReadBuffer::Place(const PieceList& parcel, const Bytes& cells,
     for (const PieceRef& piece : of_box) {
       const Cut cut = cuts[piece.ordinal];
       const Box held = next->is_packed() ? layout.BoxOf(cut.chunk) : cut.box;
-      (next++)->CopyTo(layout, cut.box, held, boxes[index], outs[index]);
+      (next++)->CopyTo(layout, cut.box, held, boxes[index], outs[index],
+                       is_guess ? ChunkCells::Use::kLater : ChunkCells::Use::kSoon);
     }
   });
   return true;

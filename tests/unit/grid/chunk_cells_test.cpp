@@ -9,6 +9,7 @@
 #include "grid/copy.h"
 #include "grid/land.h"
 #include "grid/points.h"
+#include "instruction_sets.h"
 
 namespace upwell {
 namespace {
@@ -70,10 +71,12 @@ class Case {
 
   // A buffer for `to_box` that has the part's cells, and dots elsewhere.
   std::string Copied(const ChunkCells& from, const Box& part, const Box& from_box,
-                     const Box& to_box) const {
-    std::string out(to_box.cell_count() * layout.cell_bytes(), '.');
-    from.CopyTo(layout, part, from_box, to_box, reinterpret_cast<std::byte*>(out.data()));
-    return out;
+                     const Box& to_box, ChunkCells::Use use = ChunkCells::Use::kSoon,
+                     std::size_t misalignment = 0) const {
+    std::string out(misalignment + to_box.cell_count() * layout.cell_bytes(), '.');
+    from.CopyTo(layout, part, from_box, to_box, reinterpret_cast<std::byte*>(&out[misalignment]),
+                use);
+    return out.substr(misalignment);
   }
   std::string Expected(const Box& part, const Box& to_box) const {
     return Copied(Bytes::Copy(plain), part, whole, to_box);
@@ -106,6 +109,53 @@ TEST(ChunkCells, GiveWhatAPlainArrayGives) {
     ASSERT_EQ(gathered.text(), c.Expected(part, part));
   }
   EXPECT_GT(masked, kCases / 3);
+}
+
+TEST(ChunkCells, GiveTheSameOnEveryProcessorAndPastItsCaches) {
+  using enum ChunkCells::Use;
+  for (int seed = 0; seed < 2 * kCases && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Case c(seed);
+    if (c.cells.empty()) continue;
+    const Box to_box = seed % 3 == 0 ? c.whole : c.PartOf(c.whole);
+    const Box part = seed % 5 == 0 ? to_box : c.PartOf(to_box);
+    const std::string expected = c.Expected(part, to_box);
+    WithEachInstructionSet([&] {
+      for (const auto use : {kSoon, kLater})
+        EXPECT_EQ(c.Copied(c.cells, part, c.whole, to_box, use, c.Between(0, 63)), expected);
+    });
+  }
+}
+
+// The buffers have no spare byte, so that a sanitizer sees any that is touched beyond them.
+TEST(ChunkCells, GetTheirLandBackInRunsOfAnyLengthFromAnyBit) {
+  std::mt19937_64 random(1);
+  for (std::size_t count = 1; count <= 200 && !HasFailure(); ++count) {
+    for (std::size_t turn = 0; turn < 64; ++turn) {
+      const std::size_t cell_bytes = 1U << turn % 4;
+      const std::size_t first = random() % 130;
+      const std::uint64_t land = random();
+      std::vector<std::uint64_t> mask((first + count + 63) / 64);
+      for (std::uint64_t& word : mask) word = std::array{0UL, ~0UL, random()}[random() % 3];
+      std::vector<std::byte> kept;
+      std::vector<std::byte> expected;
+      for (std::size_t bit = first; bit < first + count; ++bit) {
+        const bool is_ocean = (mask[bit / 64] >> bit % 64 & 1U) != 0;
+        const std::uint64_t cell = is_ocean ? random() : land;
+        const auto bytes = std::as_bytes(std::span(&cell, 1)).first(cell_bytes);
+        expected.insert(expected.end(), bytes.begin(), bytes.end());
+        if (is_ocean) kept.insert(kept.end(), bytes.begin(), bytes.end());
+      }
+      std::vector<std::byte> ocean(kept.size() + (turn < 32 ? 0 : random() % 600));
+      std::ranges::copy(kept, ocean.begin());
+      WithEachInstructionSet([&] {
+        std::vector<std::byte> out(expected.size());
+        const MaskedRun run{std::as_bytes(std::span(mask)).data(), first, count, ocean, land};
+        EXPECT_EQ(BundleCoder::For(cell_bytes).expand(run, out.data()), kept.size());
+        EXPECT_EQ(out, expected) << count << " cells of " << cell_bytes << " from " << first;
+      });
+    }
+  }
 }
 
 TEST(ChunkCells, TravelMaskedAndRefuseDamage) {

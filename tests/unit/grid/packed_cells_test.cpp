@@ -8,6 +8,7 @@
 #include <random>
 
 #include "grid/chunk_cells.h"
+#include "instruction_sets.h"
 
 namespace upwell {
 namespace {
@@ -38,15 +39,6 @@ Bytes RandomWalk(std::mt19937_64& random, std::int64_t cell_bytes) {
     std::memcpy(plain.mutable_data() + at, &cell, cell_bytes);
   }
   return plain;
-}
-
-template <typename Check>
-void WithEachInstructionSet(Check check) {
-  for (std::size_t set = BundleCoder::VectorSets(); set-- > 0;) {
-    SCOPED_TRACE(set);
-    BundleCoder::UseVectorSet(set);
-    check();
-  }
 }
 
 TEST(PackedCells, GiveBackEveryBitFromTheSameBytesOnEveryProcessor) {
