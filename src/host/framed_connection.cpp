@@ -29,8 +29,9 @@ constexpr std::size_t kMaxPartsPerWrite = 4096;
 constexpr std::size_t kUsualParts = 16;
 // Several messages of this size may make up a transfer that another thread can take over.
 constexpr std::size_t kLeastGatheredBytes = 16 * kKiB;
-// Late cells are made this many at a time, which the processor's cache can hold.
+// Late cells are made until this many wait, in pieces that the processor's cache can hold.
 constexpr std::size_t kMadeAtOnceBytes = 64 * kKiB;
+constexpr std::size_t kLateRoomBytes = 256 * kKiB;
 // The rest of a large message stays with the loop once it is this small.
 constexpr std::size_t kTailBytes = 64 * kKiB;
 // The most of a message that TLS may have taken from the socket and not yet handed on.
@@ -87,17 +88,19 @@ class FramedConnection final : public Connection {
     FramePrefix prefix{};
     std::string head;
     std::vector<Bytes> cells;
-    LateCells late;  // Empty once it has its cells.
+    LateCells late;  // Those that follow `cells`.
     std::shared_ptr<void> keep;
     Requester requester = CurrentRequester();
     MonotonicTime queued = Now();
+    std::size_t gone_bytes = 0;  // Of cells that have left, and came before `cells`.
 
     // Only cells that are about to leave may take up the pool.
-    void Make(bool leaves) {
-      if (!late.make) return;
-      cells = {late.Into(leaves ? ReadBuffers::OfProcess().Take(late.size)
-                                : Bytes::Allocate(late.size))};
-      late = {};
+    const Bytes& MakeNext() {
+      const std::size_t room = std::min(late.size, std::max(late.least_room, kLateRoomBytes));
+      return cells.emplace_back(late.NextInto(ReadBuffers::OfProcess().Take(room)));
+    }
+    void MakeRest() {
+      if (late.make) cells.push_back(late.Rest());
     }
     std::size_t size() const { return sizeof prefix + head.size() + prefix.cell_bytes.value(); }
   };
@@ -217,7 +220,7 @@ void FramedConnection::Queue(Outgoing message, std::size_t cell_bytes) {
   if (!failure_.ok()) return;
   message.prefix.head_bytes = message.head.size();
   message.prefix.cell_bytes = cell_bytes;
-  if (options_.capped_link != nullptr) message.Make(/*leaves=*/false);
+  if (options_.capped_link != nullptr) message.MakeRest();
   queue_.push_back(std::move(message));
   queued_bytes_ += queue_.back().size();
   if (std::exchange(sending_, true)) return;
@@ -272,7 +275,7 @@ Task<> FramedConnection::SendQueued() {
         if (!waited.ok()) std::ignore = Fail(waited);
         // What they are made from is counted nowhere, and must not stay behind a slow peer.
         for (Outgoing& message : queue_) {
-          if (Now() - message.queued >= kLookPeriod) message.Make(/*leaves=*/false);
+          if (Now() - message.queued >= kLookPeriod) message.MakeRest();
         }
       }
     }
@@ -321,12 +324,19 @@ Parts FramedConnection::Unwritten(Messages messages, std::size_t skip, std::size
       continue;
     }
     if (message.late.make && limit <= makes_above) break;
-    message.Make(/*leaves=*/true);
+    if (message.late.make && skip == message.size() - message.late.size) {
+      message.gone_bytes += TotalSize(message.cells);
+      message.cells.clear();
+    }
     if (!add(&message.prefix, sizeof message.prefix) ||
-        !add(message.head.data(), message.head.size()) ||
-        !std::ranges::all_of(message.cells, add_cells)) {
+        !add(message.head.data(), message.head.size())) {
       break;
     }
+    skip -= message.gone_bytes;
+    bool goes_on = std::ranges::all_of(message.cells, add_cells);
+    while (goes_on && message.late.make)
+      goes_on = limit > makes_above && add_cells(message.MakeNext());
+    if (!goes_on) break;
   }
   return parts;
 }

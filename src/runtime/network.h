@@ -22,16 +22,24 @@ struct MessageHead {
   std::size_t cell_bytes = 0;
 };
 
-// Cells that are made only as they leave, so that they are still in the processor's cache then, and
-// take no memory while they queue. `make` owns all that it touches, and any thread may call it.
+// Cells that are made only as they leave, some at a time, so that they are still in the processor's
+// cache then, and take no memory while they queue.
 struct LateCells {
-  std::size_t size = 0;
-  std::function<void(std::byte* out)> make;
+  std::size_t size = 0;  // Of those that have yet to be made.
+  // Puts the next ones at the front of the room, and gives their size, which is not zero. The room
+  // has `least_room` bytes, or else holds all the rest, which it then gets. It owns all that it
+  // touches, and any thread may call it.
+  std::function<std::size_t(std::span<std::byte> room)> make;
+  std::size_t least_room = SIZE_MAX;
 
-  Bytes Into(Bytes room) const {
-    make(room.mutable_data());
-    return room;
+  // Lets go of `make` after the last.
+  Bytes NextInto(const Bytes& room) {
+    const std::size_t made = make({room.mutable_data(), room.size()});
+    size -= made;
+    if (size == 0) make = nullptr;
+    return room.Slice(0, made);
   }
+  Bytes Rest() { return NextInto(Bytes::Allocate(size)); }
 };
 
 // What the kernel knows of a connection, however busy the processes at its ends are.
@@ -58,7 +66,7 @@ class Connection {
   virtual void Send(std::string head, std::vector<Bytes> cells, std::shared_ptr<void> keep) = 0;
   // The same. If the peer holds the message up, its cells are made within a fraction of a second.
   virtual void SendLate(std::string head, LateCells cells, std::shared_ptr<void> keep) {
-    Send(std::move(head), {cells.Into(Bytes::Allocate(cells.size))}, std::move(keep));
+    Send(std::move(head), {cells.Rest()}, std::move(keep));
   }
 
   // Receiving takes two steps, so that the receiver can find room for the cells first. Call

@@ -1,5 +1,6 @@
 #include "node/read/read_plan.h"
 
+#include "base/check.h"
 #include "grid/points.h"
 #include "log/state/catalog_rules.h"
 #include "log/state/encoding.h"
@@ -16,6 +17,8 @@ constexpr std::int64_t kMinBytesInRuns = 256 * kKiB;
 // A larger answer is better cut on one thread while another sends the one before it.
 constexpr std::int64_t kMaxLateBytes = 2 * kMiB;
 constexpr std::int64_t kMaxLateWorkFactor = 4;
+// A late answer is cut in slabs of at most this much, and leaves a few of them at a time.
+constexpr std::int64_t kSlabBytes = 64 * kKiB;
 // A client checks all of an excerpt's bundles, so the cut must be this part of its chunk.
 constexpr std::int64_t kLeastExcerptDivisor = 16;
 
@@ -138,12 +141,11 @@ CellCutter::Form CellCutter::Job::SmallestForm(const Layout& layout, bool masks,
   return excerpt.bytes < rival ? excerpt : masked;
 }
 
-void CellCutter::Job::Run(const Layout& layout, Form form, std::byte* joined) const {
+void CellCutter::Job::Run(const Layout& layout, Form form, std::byte* to) const {
   const Box chunk = layout.BoxOf(cut.chunk);
-  if (form.bytes == 0) return image.CopyTo(layout, cut.box, chunk, cut.box, joined + offset);
-  if (form.packed)
-    return image.packed().CutExcerpt(PackedCells::BundlesOf(cut.box, chunk), joined + offset);
-  image.CutMasked(layout, cut.box, chunk, std::span(joined + offset, form.bytes));
+  if (form.bytes == 0) return image.CopyTo(layout, cut.box, chunk, cut.box, to);
+  if (form.packed) return image.packed().CutExcerpt(PackedCells::BundlesOf(cut.box, chunk), to);
+  image.CutMasked(layout, cut.box, chunk, std::span(to, form.bytes));
 }
 
 void CellCutter::Take(std::size_t cut, const Image& image) {
@@ -186,12 +188,91 @@ Task<> CellCutter::Copy() {
     for (const auto& make : makes) make();
     for (const Job& job : jobs) {
       (*forms)[job.index] = job.SmallestForm(*layout, masks, packed);
-      job.Run(*layout, (*forms)[job.index], joined.mutable_data());
+      job.Run(*layout, (*forms)[job.index], joined.mutable_data() + job.offset);
     }
     return true;
   };
   co_await runtime_.OffloadInBatch(std::exchange(job_bytes_, 0), std::move(copy));
 }
+
+// Cuts the jobs' cells in order, as many at a time as fit.
+class CellCutter::LateMaker {
+ public:
+  LateMaker(Images::LayoutPtr layout, std::vector<Job> jobs, std::vector<Form> forms,
+            std::size_t size)
+      : layout_(std::move(layout)), jobs_(std::move(jobs)), forms_(std::move(forms)), left_(size) {}
+
+  std::size_t LeastRoom() const {
+    std::int64_t most = std::max(kSlabBytes, layout_->cell_bytes());
+    for (const Job& job : jobs_) most = std::max(most, OpeningBytes(job));
+    return most;
+  }
+
+  std::size_t operator()(std::span<std::byte> room) {
+    std::byte* to = room.data();
+    const auto fits = [&](std::int64_t bytes) {
+      return left_ <= room.size() || bytes <= room.data() + room.size() - to;
+    };
+    while (!slabs_.empty() || opened_ < jobs_.size()) {
+      if (!fits(slabs_.empty() ? OpeningBytes(jobs_[opened_]) : SplitNextSlab())) break;
+      to = slabs_.empty() ? Open(jobs_[opened_++], to) : CutNextSlab(jobs_[opened_ - 1], to);
+    }
+    const std::size_t made = to - room.data();
+    UPWELL_CHECK(made != 0 && made <= left_ && (left_ > room.size() || made == left_),
+                 "cut {} of {} bytes into {}", made, left_, room.size());
+    left_ -= made;
+    return made;
+  }
+
+ private:
+  // What comes before its slabs, and cannot be divided.
+  std::int64_t OpeningBytes(const Job& job) const {
+    const Form form = forms_[job.index];
+    return form.packed || form.bytes == 0 ? form.bytes : ChunkCells::MaskHeadBytes(job.cut.box);
+  }
+
+  std::byte* Open(const Job& job, std::byte* to) {
+    const Form form = forms_[job.index];
+    if (form.packed) {
+      job.Run(*layout_, form, to);
+      return to + form.bytes;
+    }
+    slabs_.push_back(job.cut.box);
+    if (form.bytes == 0) return to;
+    return job.image.CutMaskHead(*layout_, job.cut.box, layout_->BoxOf(job.cut.chunk), to);
+  }
+
+  // Gives the most that it may take.
+  std::int64_t SplitNextSlab() {
+    for (;;) {
+      Box first = slabs_.back();
+      const std::int64_t bytes = first.cell_count() * layout_->cell_bytes();
+      if (bytes <= kSlabBytes || first.cell_count() == 1) return bytes;
+      int dim = 0;
+      while (first[dim].count() == 1) ++dim;
+      slabs_.back()[dim].start = first[dim].stop =
+          first[dim].start + first[dim].count() / 2 * first[dim].step;
+      slabs_.push_back(first);
+    }
+  }
+
+  std::byte* CutNextSlab(const Job& job, std::byte* to) {
+    const Box slab = slabs_.back();
+    slabs_.pop_back();
+    const Box chunk = layout_->BoxOf(job.cut.chunk);
+    if (forms_[job.index].bytes != 0) return job.image.CutOcean(slab, chunk, to);
+    job.image.CopyTo(*layout_, slab, chunk, slab, to);
+    return to + slab.cell_count() * layout_->cell_bytes();
+  }
+
+  Images::LayoutPtr layout_;
+  std::vector<Job> jobs_;
+  std::vector<Form> forms_;
+  std::size_t left_;
+  std::size_t opened_ = 0;
+  std::vector<Box>
+      slabs_;  // What is left of the job that was opened last. The next is at the back.
+};
 
 LateCells CellCutter::CopyLate() {
   if (jobs_.size() != plan_.selected.cuts.size() || plan_.selected.bytes > kMaxLateBytes) return {};
@@ -200,14 +281,13 @@ LateCells CellCutter::CopyLate() {
       std::max(Runtime::kMaxInlineWorkBytes, kMaxLateWorkFactor * plan_.selected.bytes))
     return {};
   std::size_t size = 0;
-  for (Job& job : jobs_) {
+  for (const Job& job : jobs_) {
     (*forms_)[job.index] = job.SmallestForm(*plan_.layout, plan_.masks, plan_.packed);
-    job.offset = std::exchange(size, size + SentBytes(job.index));
+    size += SentBytes(job.index);
   }
-  return {size,
-          [layout = plan_.layout, jobs = std::move(jobs_), forms = forms_](std::byte* joined) {
-            for (const Job& job : jobs) job.Run(*layout, (*forms)[job.index], joined);
-          }};
+  LateMaker maker(plan_.layout, std::move(jobs_), *forms_, size);
+  const std::size_t least_room = maker.LeastRoom();
+  return {size, std::move(maker), least_room};
 }
 
 std::size_t CellCutter::SentBytes(std::size_t cut) const {

@@ -67,8 +67,10 @@ class CellCutter {
     std::size_t offset = 0;
 
     Form SmallestForm(const Layout& layout, bool masks, bool packed) const;
-    void Run(const Layout& layout, Form form, std::byte* joined) const;
+    void Run(const Layout& layout, Form form, std::byte* to) const;
   };
+
+  class LateMaker;
 
   // An output, with as many of its images as have come.
   struct Making {

@@ -83,14 +83,28 @@ TYPED_TEST(NetworkContract, MessagesOfAllShapesArriveWholeAndInOrder) {
   }
 }
 
+// Made in turns of `turn_bytes`, or at once where the room allows.
+LateCells Late(std::shared_ptr<Bytes> source, std::size_t turn_bytes) {
+  const std::size_t size = source->size();
+  auto make = [source = std::move(source), turn_bytes,
+               rest = size](std::span<std::byte> room) mutable {
+    EXPECT_GE(room.size(), std::min(rest, turn_bytes));
+    const std::size_t some = rest <= room.size() ? rest : turn_bytes;
+    std::ranges::copy(source->span().last(rest).first(some), room.begin());
+    rest -= some;
+    return some;
+  };
+  return {size, std::move(make), turn_bytes};
+}
+
 // They are more than the sockets hold, so some are made as they leave and some while they wait.
 TYPED_TEST(NetworkContract, LateCellsArriveLikeAnyOthers) {
-  const auto cells = [](std::size_t i) { return Pattern(1 + i * i * 997 % 400'001, i); };
+  const auto cells = [](std::size_t i) { return Pattern(1 + i * i * 997 % 900'001, i); };
   for (auto [from, to] : {std::pair(&this->near, &this->far), std::pair(&this->far, &this->near)}) {
     for (std::size_t i = 0; i < 200; ++i) {
-      const auto make = [of = cells(i)](std::byte* out) { std::ranges::copy(of.span(), out); };
+      const LateCells late = Late(std::make_shared<Bytes>(cells(i)), 999 + i * 7919 % 300'000);
       if (i % 5 == 0) (*from)->Send(std::to_string(i), {cells(i)}, nullptr);
-      if (i % 5 != 0) (*from)->SendLate(std::to_string(i), {cells(i).size(), make}, nullptr);
+      if (i % 5 != 0) (*from)->SendLate(std::to_string(i), late, nullptr);
     }
     for (std::size_t i = 0; i < 200; ++i) this->ExpectMessage(**to, std::to_string(i), cells(i));
   }
@@ -100,9 +114,7 @@ TYPED_TEST(NetworkContract, LateCellsDoNotKeepTheirSourceBehindAPeerThatNeverRea
   this->far->HurryWhile([] { return false; });
   auto source = std::make_shared<Bytes>(Pattern(kMiB, 1));
   const std::weak_ptr<Bytes> kept = source;
-  for (int i = 0; i < 64; ++i)
-    this->far->SendLate(
-        "", {kMiB, [source](std::byte* out) { std::ranges::copy(source->span(), out); }}, nullptr);
+  for (int i = 0; i < 64; ++i) this->far->SendLate("", Late(source, 50'000), nullptr);
   source.reset();
   const auto wait = [&]() -> Task<> {
     for (const MonotonicTime until = Now() + 5s; !kept.expired() && Now() < until;)
