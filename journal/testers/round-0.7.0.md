@@ -43,3 +43,5 @@ At `30422749`, 25 of the 26 scripts of the core, steps and files exited with 0. 
 - The stateful readers now allow a refusal after a revert, or after a time has been changed back. No second reader has seen that, nor the changes to `test_served_values.py` and to the test of means that lack their last step.
 - Not tried: C and Fortran across a restart, `recover` amid an upgrade, drains with three copies, containers that reboot, S3, and unwitnessed appends and reverts.
 - The designs removed concepts but added lines: conversion grew from 2,266 to 2,727, and labels and declared steps each gained more C++ than Python lost.
+
+[A later tester](round-0.7.0-speed.md) tried the final design of steps, and the speed work.
