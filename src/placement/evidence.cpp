@@ -41,6 +41,17 @@ int Evidence::Count(NodeId node, pb::Sighting::Finding least, MemberId except) c
   }));
 }
 
+Duration Evidence::SilentFor(NodeId node) const {
+  const MemberId member = state_.nodes.at(node).member;
+  std::vector<Duration> times;
+  for (auto [next, last] = sightings_.equal_range(member); next != last; ++next) {
+    const auto& [observer, sighting] = next->second;
+    if (!BlamesAll(observer, member)) times.emplace_back(sighting->silent_for_ns());
+  }
+  std::ranges::sort(times, std::greater());
+  return std::ssize(times) >= kObserversToAgree ? times[kObserversToAgree - 1] : 0ns;
+}
+
 std::set<NodeId> Evidence::Fit(Duration most_disk_lag) const {
   std::set<NodeId> fit;
   for (const auto& [node, vitals] : heartbeats_) {
@@ -70,6 +81,18 @@ double Evidence::Median(Measure of_node) const {
   return *middle;
 }
 
+bool Evidence::WorksMost(NodeId node) const {
+  const auto bytes = [this](NodeId any) { return heartbeats_.at(any)->bytes_per_s(); };
+  return bytes(node) > std::max(1e6, 1.25 * Median(bytes));
+}
+
+// A sick node meets queues too, but only a few are sick at a time.
+bool Evidence::ManyMeetQueues() const {
+  const auto count =
+      std::ranges::count_if(heartbeats_, [](auto& entry) { return entry.second->meets_queues(); });
+  return count > kObserversToAgree && 4 * count >= std::ssize(heartbeats_);
+}
+
 bool Evidence::IsBusy(NodeId node) const {
   if (Sabotaged("blame-busy-node")) return false;
   const pb::HeartbeatRequest& own = *heartbeats_.at(node);
@@ -77,16 +100,15 @@ bool Evidence::IsBusy(NodeId node) const {
     const auto [first, last] = sightings_.equal_range(state_.nodes.at(any).member);
     return std::count_if(first, last, [](auto& entry) { return entry.second.second->finding(); });
   };
-  const auto bytes = [this](NodeId any) { return heartbeats_.at(any)->bytes_per_s(); };
   // A link that only peers find open does not explain why most clients get nothing through.
   const bool link_explains = own.link_is_full() && (Complaints(node) <= own.clients() ||
                                                     lateness(node) >= kObserversToAgree);
   // Where no link is fast, the one that carries clearly the most may be full.
   const bool carries_most =
       std::ranges::none_of(heartbeats_, [](auto& entry) { return entry.second->link_is_full(); }) &&
-      bytes(node) > std::max(1e6, 1.25 * Median(bytes));
+      WorksMost(node);
   // In a large step every link or loop is full, and which node is the latest is chance.
-  const bool in_company = Median(lateness) >= kObserversToAgree;
+  const bool in_company = Median(lateness) >= kObserversToAgree || ManyMeetQueues();
   return own.loop_is_busy() ||
          ((link_explains || carries_most || in_company) && !Sabotaged("blame-full-link"));
 }

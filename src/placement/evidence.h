@@ -14,6 +14,7 @@ namespace upwell {
 inline constexpr int kObservers = 3;
 // One observer's word is never enough, since the fault may be its own.
 inline constexpr int kObserversToAgree = 2;
+inline constexpr int kHeartbeatsPerTimeout = 8;
 // A sick node gets no shards for this many timeouts, so that it cannot flap.
 inline constexpr int kSickLeaveTimeouts = 15;
 
@@ -29,11 +30,15 @@ class Evidence {
   // How many observers, other than `except`, find the node's newest member at least this bad.
   // One that finds all of its subjects late, though they are heard, is late itself and has no say.
   int Count(NodeId node, pb::Sighting::Finding least, MemberId except = {}) const;
+  // For how long enough observers agree that it has been silent.
+  Duration SilentFor(NodeId node) const;
 
   // The nodes that are heard, mean to stay, are not on trial, and whose disks keep up just now.
   std::set<NodeId> Fit(Duration most_disk_lag) const;
 
-  // These two require a node that is heard.
+  // These three require a node that is heard.
+  // Whether it moves clearly more bytes than most.
+  bool WorksMost(NodeId node) const;
   // Whether its work, or that of the whole cluster, would explain why it is late.
   bool IsBusy(NodeId node) const;
   // Whether a good part of its clients cannot reach it, although they reach most nodes.
@@ -45,6 +50,7 @@ class Evidence {
   template <typename Measure>
   double Median(Measure of_node) const;
   double Complaints(NodeId node) const;
+  bool ManyMeetQueues() const;
   bool BlamesAll(MemberId observer, MemberId besides) const;
 
   const LogState& state_;

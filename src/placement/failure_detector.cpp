@@ -21,6 +21,8 @@ constexpr int kSlowDiskTimeouts = 2;
 // Idle peers have no lag, so they say nothing of what a load does to a disk. Every write goes to
 // two nodes, so load shows in at least one more. Such disks get this many timeouts.
 constexpr int kSlowDiskTimeoutsInCompany = 10;
+// So is one whose quickest sync takes this many times as long as the usual one, and half a timeout.
+constexpr int kSlowSyncFactor = 8;
 // A member lacks the archive once its trials have failed, and another's have passed, for this many
 // timeouts and for this many times as long as the other's take.
 constexpr int kArchivePatience = 4;
@@ -39,7 +41,11 @@ std::set<MemberId> Seated(const LogState& state) {
 void FailureDetector::Heard(const pb::HeartbeatRequest& heartbeat, MonotonicTime now) {
   const MemberId member{heartbeat.member()};
   Record& record = records_[member];
-  if (record.ever_heard) adaptive_.NoteDelayOf(member, now - record.last_heard, now);
+  if (record.ever_heard) {
+    const MonotonicTime spoken_for =
+        std::max(record.last_heard, record.last_heartbeat + Duration(heartbeat.relayed_for_ns()));
+    adaptive_.NoteDelayOf(member, now - spoken_for - timeout_ / kHeartbeatsPerTimeout, now);
+  }
   record = {now, true, heartbeat};
   if (Duration(heartbeat.disk_lag_ns()) > timeout_ / 2) lagged_at_[member] = now;
 }
@@ -60,8 +66,35 @@ bool FailureDetector::DiskIsBad(const Record& record, MonotonicTime now) const {
   const bool in_company = lagged_at_.size() > 1 && !Sabotaged("blame-loaded-disk");
   const int timeouts = in_company ? kSlowDiskTimeoutsInCompany : kSlowDiskTimeouts;
   const bool most_lag = in_company && 2 * lagged_at_.size() > records_.size();
-  return record.vitals.disk_failed() ||
+  return record.vitals.disk_failed() || slow_disks_.contains(MemberId{record.vitals.member()}) ||
          (!most_lag && Duration(record.vitals.disk_lag_ns()) > timeouts * adaptive_.Timeout(now));
+}
+
+// Every node syncs its bookmark whether or not it is written to, so idle ones can be compared too.
+void FailureDetector::CompareDisks(const LogState& state, const Evidence& evidence) {
+  slow_disks_.clear();
+  std::vector<Duration> syncs;
+  for (const auto& [id, record] : records_) {
+    const Duration sync(record.vitals.disk_sync_ns());
+    if (sync > 0ns) syncs.push_back(sync);
+    if (sync > timeout_ / 2) slow_disks_.insert(id);
+  }
+  if (slow_disks_.empty()) return;
+  std::ranges::sort(syncs);
+  usual_sync_ = syncs[(syncs.size() - 1) / 2];
+  // Every write goes to two nodes, so a load shows in at least two.
+  const bool in_company = slow_disks_.size() > 1;
+  std::erase_if(slow_disks_, [&](MemberId id) {
+    const NodeId node = state.members.at(id).node;
+    return Duration(records_.at(id).vitals.disk_sync_ns()) < kSlowSyncFactor * usual_sync_ ||
+           (in_company && (!evidence.IsHeard(node) || evidence.WorksMost(node)));
+  });
+}
+
+std::string FailureDetector::DescribeSlowDisk(MemberId member) const {
+  if (!slow_disks_.contains(member)) return "";
+  return fmt::format("its disk takes {} ms to sync, and most take {} ms",
+                     Duration(records_.at(member).vitals.disk_sync_ns()) / 1ms, usual_sync_ / 1ms);
 }
 
 bool FailureDetector::FailsTrials(const Record& record) const {
@@ -146,6 +179,7 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
 
   CompareTrials(state, now);
   const Evidence evidence = Gather(state, now);
+  CompareDisks(state, evidence);
   calls_fail_since_ = CallsFail(state, evidence) ? std::min(calls_fail_since_, now) : kNever;
   const bool has_observers = records_.size() > 2;
   std::map<MemberId, std::string> expel;
@@ -155,7 +189,10 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
     const bool in_doubt = has_observers && !Sabotaged("expel-unobserved") &&
                           evidence.Count(node, pb::Sighting::SILENT, state.committer) == 0;
     const Duration wait = adaptive_.Timeout(now) * (in_doubt ? kPatienceInDoubt : 1);
-    const Duration silence = now - record.last_heard;
+    // It may have failed together with the last committer, and its observers have kept count.
+    const bool is_unheard = !record.ever_heard && record.last_heard == record.last_heartbeat;
+    const Duration silence =
+        std::max(now - record.last_heard, is_unheard ? evidence.SilentFor(node) : 0ns);
     if (evidence.Count(node, pb::Sighting::CRASHED) >= kObserversToAgree) {
       expel[id] = "its process has ended";
     } else if (silence > std::max(least_wait, wait)) {
@@ -171,10 +208,9 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
       // Without two others to take its place, it is better kept for reads.
       const std::set<NodeId> usable = Usable(state, now);
       if (!CanTakeWrites(state, usable) || usable.contains(node)) continue;
-      expel[id] =
-          record.vitals.disk_failed()
-              ? "its disk has failed"
-              : fmt::format("its disk lags by {} ms", Duration(record.vitals.disk_lag_ns()) / 1ms);
+      expel[id] = record.vitals.disk_failed() ? "its disk has failed" : DescribeSlowDisk(id);
+      if (expel[id].empty())
+        expel[id] = fmt::format("its disk lags by {} ms", record.vitals.disk_lag_ns() / 1'000'000);
     }
   }
   return expel;
@@ -221,7 +257,8 @@ std::optional<MemberId> FailureDetector::Successor(const LogState& state, Monoto
   // The newest, since a rolling restart is done with it.
   for (const auto& [id, record] : records_ | std::views::reverse) {
     if (record.ever_heard && now - record.last_heard <= timeout_ / 4 && id != state.committer &&
-        !Leaves(state, id) && !record.vitals.on_trial() && !LacksArchive(id))
+        !Leaves(state, id) && !record.vitals.on_trial() && !LacksArchive(id) &&
+        !slow_disks_.contains(id))
       return id;
   }
   return std::nullopt;

@@ -40,6 +40,8 @@ class FailureDetector {
   bool Leaves(const LogState& state, MemberId member) const;
   // Whether it cannot use the archive, although another member can. Call after `ToExpel`.
   bool LacksArchive(MemberId member) const { return without_archive_.contains(member); }
+  // Empty unless its disk is far slower than most. Call after `ToExpel`.
+  std::string DescribeSlowDisk(MemberId member) const;
   // Whether the committer's calls have long failed at members that reach it, and that others reach.
   // Call after `ToExpel`.
   bool CannotCallOut(MonotonicTime now) const;
@@ -59,6 +61,7 @@ class FailureDetector {
   };
 
   bool DiskIsBad(const Record& record, MonotonicTime now) const;
+  void CompareDisks(const LogState& state, const Evidence& evidence);
   bool FailsTrials(const Record& record) const;
   bool CallsFail(const LogState& state, const Evidence& evidence) const;
   void CompareTrials(const LogState& state, MonotonicTime now);
@@ -69,6 +72,8 @@ class FailureDetector {
   MonotonicTime calls_fail_since_ = kNever;
   std::map<MemberId, Record> records_;
   std::map<MemberId, MonotonicTime> lagged_at_;  // Those whose disks have lately been slow.
+  std::set<MemberId> slow_disks_;
+  Duration usual_sync_{};
   std::map<NodeId, MonotonicTime> shunned_until_;
   std::set<MemberId> witnesses_;
   std::int64_t trial_bytes_ = 0;

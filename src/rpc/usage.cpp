@@ -57,8 +57,9 @@ bool Usage::HasLeft(const Requester& requester) const {
 }
 
 std::int64_t Usage::ClientsSince(MonotonicTime time) const {
-  return std::ranges::count_if(meters_,
-                               [&](auto& entry) { return entry.second->used_at_ >= time; });
+  return std::ranges::count_if(meters_, [&](auto& entry) {
+    return entry.second->used_at_ >= time || entry.second->load_.running > 0;
+  });
 }
 
 void Usage::NoteArchiveRead(std::int64_t bytes) {

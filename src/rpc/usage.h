@@ -37,7 +37,7 @@ class Usage {
   // Whether the client has no connection left.
   bool HasLeft(const Requester& requester) const;
 
-  // How many have read or written since then.
+  // How many have read or written since then, or are waiting to.
   std::int64_t ClientsSince(MonotonicTime time) const;
 
   // Counts a load from the archive for the running task's requester.

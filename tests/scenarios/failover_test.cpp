@@ -1,9 +1,10 @@
 // Machines fail and return amid a step of many ranks. A rank that goes on alone has to greet every
 // member of its tile and the committer, and thousands of those handshakes stall the cluster.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <set>
 
+#include "client/catalog/admin.h"
 #include "scenarios/scenario.h"
 #include "wire/forward_methods.h"
 #include "wire/methods.h"
@@ -215,6 +216,83 @@ TEST_P(NoRankGoesAlone, NorGreetsAnotherNodeWhileEtcdIsLate) {
   step.EndStep();
   EXPECT_EQ(greetings, 0);
   step.Finish();
+}
+
+TEST(SilentMachine, IsExpelledAsSoonAsEverAfterEtcdHasStalled) {
+  for (const bool of_committer : {false, true}) {
+    RanksAtWork step(/*is_collective=*/false, 1, 64);
+    step.scenario.cluster.log.StallFor(2s);
+    step.scenario.world.RunFor(5s);
+    step.CutOff(of_committer ? step.scenario.Committer() : step.Combiner());
+    step.BeginStep();
+    EXPECT_LT(step.EndStep(), 1600ms) << of_committer;
+    step.Finish();
+  }
+}
+
+// The other has etcd's leader. It is also a relay, or the first candidate for committer.
+TEST(TwoOf64Machines, CostAStepLittleMoreThanOneThoughTheCommitterIsAmongThem) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    RanksAtWork step(/*is_collective=*/false, seed, 64, /*copies=*/3);
+    auto& machines = step.scenario.cluster.machines;
+    if (seed > 3) {
+      step.scenario.cluster.log.StallFor(1s);
+      step.scenario.world.RunFor(2s);
+    }
+    Machine& committer = step.scenario.Committer();
+    const auto map = step.scenario.testbed.client.view().map();
+    const auto newest = std::ranges::max(map->nodes(), {}, &ClusterMap::Node::member);
+    const std::array others{&machines[committer.index == 0 ? 1 : 0], &step.Combiner(),
+                            &*std::ranges::find(machines, newest.address(), &Machine::address)};
+    step.CutOff(committer);
+    step.CutOff(*others.at(seed % 3));
+    step.scenario.cluster.log.StallFor(1s);
+    step.BeginStep();
+    EXPECT_LT(step.EndStep(), 2s);
+    step.Finish();
+  }
+}
+
+TEST(DiskThatSyncsSlowly, IsNamedAndOutOfTheWayWithinTenSecondsUntilItIsWell) {
+  for (const bool of_committer : {false, true}) {
+    RanksAtWork step(/*is_collective=*/false);
+    Scenario& scenario = step.scenario;
+    Machine& patient = of_committer ? scenario.Committer() : step.Combiner();
+    const auto chart = [&] {
+      return scenario.world.Run(GetStatus(scenario.testbed.client))->nodes.at(patient.index);
+    };
+    patient.disk.conditions.sync_delay = 1500ms;
+    const Duration struck = scenario.world.now();
+    for (; scenario.world.now() < struck + 40s; scenario.world.RunFor(2s)) {
+      step.BeginStep();
+      if (step.EndStep() > 300ms) EXPECT_LT(scenario.world.now() - struck, 10s);
+    }
+    EXPECT_THAT(chart().problems, testing::Contains(testing::HasSubstr("disk takes 150")));
+    EXPECT_GE(scenario.cluster.log.leader_moves_asked, 1);
+    EXPECT_EQ(scenario.Total("expulsions") / std::ssize(scenario.cluster.machines), 1);
+    patient.disk.conditions = {};
+    scenario.world.RunFor(25s);
+    EXPECT_THAT(chart().problems, testing::IsEmpty());
+    EXPECT_GT(chart().shards_owned, 0);
+    step.Finish();
+  }
+}
+
+TEST(DiskThatSyncsSlowly, IsSparedIfItSoonRecoversOrAllAreSlow) {
+  RanksAtWork step(/*is_collective=*/false);
+  Scenario& scenario = step.scenario;
+  SimDisk& disk = step.Combiner().disk;
+  for (int i = 0; i < 5; ++i) {
+    disk.conditions.sync_delay = 1500ms;
+    scenario.world.RunFor(2500ms);
+    disk.conditions = {};
+    scenario.world.RunFor(2s);
+  }
+  for (Machine& node : scenario.cluster.machines) node.disk.conditions.sync_delay = 300ms;
+  disk.conditions.sync_delay = 1500ms;
+  scenario.world.RunFor(20s);
+  EXPECT_EQ(scenario.Total("expulsions"), 0);
 }
 
 }  // namespace

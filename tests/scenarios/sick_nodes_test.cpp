@@ -5,6 +5,7 @@
 
 #include "base/sabotage.h"
 #include "client/catalog/admin.h"
+#include "client/cluster/metadata.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
@@ -349,6 +350,21 @@ TEST(Quarantine, SparesANodeThatFillsItsLinkWhereAllLinksAreSlow) {
   EXPECT_EQ(ward.taken_out, 0);
 }
 
+// A few links are full at a time, so most nodes are never late together.
+TEST(Quarantine, SparesAllWhereSlowLinksAreFullInTurn) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Ward ward(8, false, seed);
+    auto& machines = ward.scenario.cluster.machines;
+    for (const Machine& node : machines) ward.network.host_links[node.host].bytes_per_s = 500e3;
+    for (std::size_t turn = 0; turn < 8; ++turn) {
+      for (std::size_t i = 0; i < 3; ++i)
+        ward.network.Cross(machines[(3 * turn + i) % 8].host, /*outward=*/true, 1'500'000);
+      ward.scenario.world.RunFor(3s);
+    }
+    EXPECT_EQ(ward.taken_out, 0) << seed;
+  }
+}
+
 // Only its clients can tell whether it is well again.
 TEST(Quarantine, TriesANodeThatClientsCannotReachEverMoreRarely) {
   Ward ward;
@@ -411,6 +427,38 @@ TEST(Complaints, StarvedClientsSpareANodeThatAnswers) {
   }
   ward.scenario.world.RunFor(5s);
   EXPECT_EQ(ward.taken_out, 0);
+}
+
+Task<Status> LoadRow(Client& client, Box row) {
+  UPWELL_CO_LET(array, co_await OpenArray(client, "load"));
+  std::vector<std::byte> cells(row.cell_count());
+  for (std::byte& cell : cells) cell = static_cast<std::byte>(client.runtime().Random());
+  co_return (co_await Commit(client, {.writes = {{Raw(array->array_id()), row, cells}}})).status();
+}
+
+// A node that has no memory for more cells reads nothing from the connections that bring some.
+TEST(Complaints, WritersWhoseProbesWaitBehindTheirCellsSpareTheNode) {
+  NodeOptions options = Scenario::Nodes(8);
+  options.disk_bytes = kGiB;
+  Scenario scenario(options);
+  const ArraySpec spec{.name = "load",
+                       .shape = {16, 100 * kKiB},
+                       .dtype = "uint8",
+                       .chunks = {1, 100 * kKiB},
+                       .dims = {"time", "x"},
+                       .partition = {"x"}};
+  Client& client = scenario.testbed.client;
+  ASSERT_TRUE(scenario.world.Run(Commit(client, {.edits = {edit::CreateArray{spec}}})).ok());
+  scenario.cluster.on_durable = {};
+  for (Machine& node : scenario.cluster.machines) node.disk.conditions.sync_delay = 400ms;
+  std::vector<Future<Status>> loads;
+  for (std::int64_t row = 0; row < spec.shape[0]; ++row) {
+    User& user = scenario.AddUser("client", {.name = fmt::format("loader{}", row)});
+    loads.push_back(
+        Scenario::Start(user, LoadRow(*user.client, {{row, row + 1}, {0, spec.shape[1]}})));
+  }
+  for (const Future<Status>& load : loads) EXPECT_EQ(scenario.Await(load).message(), "");
+  EXPECT_EQ(scenario.Total("expulsions"), 0);
 }
 
 TEST(Quarantine, ClientsCannotEmptyTheCluster) {

@@ -26,6 +26,7 @@ PATIENCE_S = 150
 SIZES = (3, 16, 64, 96, 256)
 RANKS_PER_NODE, RANKS_PER_PROCESS = 47, 752  # 12,032 ranks on 256 nodes.
 TILE, CHUNK = 64, 256
+HEALED_MBIT_S = 30_000
 SHAPE = (64, 256 * RANKS_PER_NODE * TILE)
 
 
@@ -138,14 +139,28 @@ def commits(trial: Trial) -> Results:
 
 
 def cut_off(nodes: int, trial: Trial) -> Results:
-    """The committer's machine is cut off just before a step."""
+    """The committer's machine is cut off just before a step, and returns amid others."""
     rig = make_rig(trial, nodes)
     model = Model(rig)
     calm_s = statistics.median(model.step() for _ in range(3))
-    rig.cut_off(rig.committer())
+    victim = rig.committer()
+    rig.cut_off(victim)
     cut_s = model.step()
+    rig.limit(victim, HEALED_MBIT_S)
+    with ThreadPoolExecutor(1) as pool:
+        settled, later_s = pool.submit(rig.await_settled), [model.step()]
+        while not settled.done() and model.steps + 1 < SHAPE[0]:
+            later_s.append(model.step())
+    settled.result()
     model.check()
-    return {"calm step": calm_s, "step": cut_s, "nodes taken out": rig.expulsions()}
+    combined = sum(node.get("combined_writes", 0) for node in rig.status()["nodes"])
+    return {
+        "calm step": calm_s,
+        "step": cut_s,
+        "added by its return": max(later_s) - calm_s,
+        "writes alone": max(0, model.steps * model.ranks - combined),
+        "nodes taken out": rig.expulsions(),
+    }
 
 
 def grow(nodes: int, trial: Trial) -> Results:
@@ -282,6 +297,8 @@ AT_TWO_SIZES = {
         (
             Figure("calm step", "s"),
             Figure("step", "s", at_most=2.5),
+            Figure("added by its return", "s", at_most=0.5),
+            Figure("writes alone", "", limit=0, at_most=0),
             Figure("nodes taken out", "", limit=1, at_most=1),
         ),
     ),

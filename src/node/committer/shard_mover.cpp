@@ -87,6 +87,8 @@ void ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat, pb::Heartbea
   if (std::ranges::count(heartbeat.sightings(), pb::Sighting::CRASHED, &pb::Sighting::finding) > 0)
     crash_reported_.NotifyAll();
   reply.set_delay_ns(adaptive_.Delay(Now()).count());
+  reply.set_log_delay_ns(adaptive_.LogDelay(Now()).count());
+  reply.set_slow_disk(detector_->DescribeSlowDisk(MemberId{heartbeat.member()}));
   reply.set_try_archive(detector_->IsWitness(MemberId{heartbeat.member()}));
   if (reply.try_archive()) reply.set_trial_bytes(detector_->trial_bytes());
   reply.set_lacks_archive(detector_->LacksArchive(MemberId{heartbeat.member()}));
@@ -97,10 +99,11 @@ void ShardMover::OnVouched(MemberId member) {
 }
 
 Task<> ShardMover::Run() {
-  for (std::int64_t expulsions_seen = 0;;) {
+  for (std::pair<std::int64_t, std::size_t> seen;;) {
     while (!log_.IsCommitter()) co_await log_.NextBatch();
     // Writes wait for the stand-ins of a member that has just been expelled.
-    if (std::exchange(expulsions_seen, expulsions_) == expulsions_ && detector_)
+    const std::pair members(expulsions_, log_.state().members.size());
+    if (std::exchange(seen, members) == members && detector_)
       co_await crash_reported_.Wait(options_.NextTick(Now(), kTicksPerTimeout));
     if (!log_.IsCommitter()) continue;
     if (!detector_) {

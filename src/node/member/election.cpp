@@ -4,11 +4,11 @@
 
 #include "base/sabotage.h"
 #include "node/replica/call_committer.h"
+#include "placement/evidence.h"
 
 namespace upwell {
 namespace {
 
-constexpr int kHeartbeatsPerTimeout = 8;
 // Later turns are shared, so that many dead members do not hold up an election for long. Not by
 // all, since hundreds of candidates at once keep etcd too busy to take any of them.
 constexpr int kSingleTurns = 16;
@@ -99,7 +99,9 @@ Task<> Election::Run() {
     // A node in quarantine still votes, so it must know whether the committer answers.
     if (!log_.InGoodStanding() && !IsInQuarantine(log_.state(), log_.self())) continue;
     if (!observer_.TakeNews() && RelayWillDo(report_())) {
-      last_answer_ = last_led_ = Now();
+      last_answer_ = std::max(last_answer_, follower_.in_touch_at());
+      last_led_ = std::max(last_led_, follower_.in_touch_at());
+      relayed_until_ = Now();
       continue;
     }
     heartbeats.Spawn(SendHeartbeat());
@@ -145,16 +147,23 @@ Task<> Election::SendHeartbeat() {
   pb::HeartbeatRequest heartbeat = report_();
   observer_.Report(heartbeat);
   const MonotonicTime began = Now();
+  if (const MonotonicTime sent = std::exchange(sent_at_, began); relayed_until_ > sent)
+    heartbeat.set_relayed_for_ns((relayed_until_ - sent).count());
   const auto reply = co_await CallCommitter<HeartbeatMethod>(caller_, log_, heartbeat, timeout);
   if (asked != log_.state().committer) co_return;
   if (!reply.ok()) co_return;
   on_reply_(reply->message);
+  slow_disk_ = reply->message.slow_disk();
   // A sick committer cannot be relied on to judge itself. So an answer that is late without excuse
   // counts as none, and so do those that come with it.
-  if (reply->message.at_ease() && Now() - began > timeout / 4) late_at_ = Now();
+  if (reply->message.at_ease() && !observer_.MeetsQueues() && Now() - began > timeout / 4)
+    late_at_ = Now();
   if (began < late_at_ && !Sabotaged("bear-with-slow-committer")) co_return;
   last_answer_ = last_heartbeat_ = Now();
-  if (!log_.IsCommitter()) adaptive_.NoteDelay(Duration(reply->message.delay_ns()), Now());
+  if (!log_.IsCommitter()) {
+    adaptive_.NoteDelay(Duration(reply->message.delay_ns()), Now());
+    adaptive_.NoteLogDelay(Duration(reply->message.log_delay_ns()), Now());
+  }
   if (reply->message.leading()) last_led_ = Now();
 }
 

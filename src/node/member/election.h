@@ -37,6 +37,8 @@ class Election {
   bool IsAtEase() const { return observer_.IsAtEase(); }
   // Whether the log has long shown no sign of a committer.
   bool IsAbandoned() const;
+  // The committer's last word on this node's disk. Empty unless that is far slower than most.
+  const std::string& slow_disk() const { return slow_disk_; }
 
   // The committer before this node's term, and when it last answered at all.
   std::pair<MemberId, MonotonicTime> predecessor() const { return predecessor_; }
@@ -61,11 +63,14 @@ class Election {
   OnReply on_reply_;
   MemberId committer_{};
   MonotonicTime last_heartbeat_ = MonotonicTime::min();  // When one was last answered.
+  MonotonicTime sent_at_ = Now();                        // Of the last heartbeat.
+  MonotonicTime relayed_until_ = MonotonicTime::min();
   MonotonicTime last_answer_;
   MonotonicTime late_at_ = MonotonicTime::min();  // When one last came late, without excuse.
   MonotonicTime last_led_;                        // When the committer last said that it leads.
   MonotonicTime last_record_;  // When it last showed in the log that it is alive.
   std::pair<MemberId, MonotonicTime> predecessor_;
+  std::string slow_disk_;
 };
 
 }  // namespace upwell

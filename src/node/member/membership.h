@@ -45,8 +45,8 @@ class Membership {
   bool stopping() const { return stopping_; }
 
  private:
-  // Every barrier and commit passes etcd's leader, so a machine in quarantine must not keep it.
-  Task<> ShedLeaderInQuarantine();
+  // Every barrier and commit passes etcd's leader, so a sick machine must not keep it.
+  Task<> ShedLeaderWhileSick();
   Task<Status> TryOpen();
   Task<> CheckLogOnceArchiveAnswers();
   Task<Status> Found(bool directory_is_used);

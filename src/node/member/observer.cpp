@@ -24,6 +24,8 @@ constexpr int kRoundTripsOfPadding = 16;
 constexpr double kFullLinkBytesPerS = 40e6;
 // A loop that wants less of a core than this is not late for being busy.
 constexpr double kEasyLoopShare = 0.15;
+// Queues are remembered for this many times as long as they were met.
+constexpr int kQueueMemory = 3;
 constexpr std::size_t kMaxComplaints = 16'384;
 // Each change of members gives every node other subjects, and so costs it handshakes. While
 // hundreds join, nodes keep their subjects for this long for each member.
@@ -54,6 +56,7 @@ Task<> Observer::Run() {
     for (auto& [node, subject] : subjects_) round.Spawn(Ask(node, subject, request));
     co_await round.Join();
     const bool padded = !request.padding().empty();
+    if (!padded) MeasureQueues();
     padding_grows_ = padded && FitPadding();
     for (auto& [node, subject] : subjects_) Compare(node, subject, padded);
     // The pause varies, or it could fall in step with a node that runs in fits and starts.
@@ -97,8 +100,14 @@ void Observer::ChooseSubjects() {
         own_place && places.contains(id) &&
         (state.InGoodStanding(node.member) || !node.quarantine.empty()) &&
         (turns ? observes(1) || observes(2) || observes(3) : subjects_.contains(id));
-    // Its new observers had no connection to it, so they cannot tell that it has crashed.
-    if (state.InGoodStanding(node.member) && SawCrashOf(node.member)) continue;
+    // Its new observers could tell neither that it has crashed, nor for how long it has been
+    // silent.
+    const auto known = subjects_.find(id);
+    if (state.InGoodStanding(node.member) && known != subjects_.end() &&
+        known->second.member == node.member && known->second.finding >= pb::Sighting::SILENT) {
+      if (!chosen) chosen_for_ = {};
+      continue;
+    }
     if (subjects_.contains(id) && (!chosen || subjects_.at(id).member != node.member))
       subjects_.erase(id);
     if (!chosen || subjects_.contains(id)) continue;
@@ -178,6 +187,7 @@ Task<> Observer::Ask(NodeId node, Subject& subject, pb::ProbeRequest request) {
     if (reply.code() != Code::kUnavailable) {
       if (!padded) subject.quickest = std::min(subject.quickest, Now() - began);
       subject.delay = Now() - began;
+      subject.answered_at = Now();
       subject.on_trial = reply.ok() && reply->message.on_trial();
       subject.busy = reply.ok() && reply->message.busy();
       co_return;
@@ -233,6 +243,20 @@ bool Observer::SawCrashOf(MemberId member) const {
 void Observer::NoteNews() {
   has_news_ = true;
   found_.NotifyAll();
+}
+
+// If even the best answer of a round is held up, the queue is on this machine or on all. A long
+// spell of that is remembered for longer, since a load comes and goes.
+void Observer::MeasureQueues() {
+  const Duration timeout = options_.failure_timeout;
+  const Duration passed = std::min(Now() - std::exchange(last_round_, Now()), timeout);
+  const bool held_up = std::ranges::all_of(subjects_ | std::views::values, [&](auto& subject) {
+    return !subject.delay || *subject.delay - subject.quickest > timeout / kLeastLatenessPerTimeout;
+  });
+  if (subjects_.size() < kObserversToAgree || !held_up) return;
+  has_news_ |= !MeetsQueues();
+  queues_fade_at_ = std::min(std::max(queues_fade_at_, Now()) + kQueueMemory * passed,
+                             Now() + kSickLeaveTimeouts * timeout);
 }
 
 void Observer::MeasureLoad() {
@@ -293,6 +317,7 @@ bool Observer::TakeNews() {
 void Observer::Report(pb::HeartbeatRequest& heartbeat) {
   heartbeat.MergeFrom(load_);
   heartbeat.set_on_trial(IsOnTrial());
+  heartbeat.set_meets_queues(MeetsQueues());
   heartbeat.set_clients(usage_.ClientsSince(Now() - options_.failure_timeout));
   const auto add = [&heartbeat](MemberId member) {
     pb::Sighting* sighting = heartbeat.add_sightings();
@@ -300,7 +325,11 @@ void Observer::Report(pb::HeartbeatRequest& heartbeat) {
     return sighting;
   };
   for (const auto& [node, subject] : subjects_) {
-    if (subject.finding != pb::Sighting::NONE) add(subject.member)->set_finding(subject.finding);
+    if (subject.finding == pb::Sighting::NONE) continue;
+    pb::Sighting* sighting = add(subject.member);
+    sighting->set_finding(subject.finding);
+    if (subject.finding >= pb::Sighting::SILENT)
+      sighting->set_silent_for_ns((Now() - subject.answered_at).count());
   }
   std::map<MemberId, std::uint32_t> counts;
   for (const auto& [complaint, time] : complaints_) {

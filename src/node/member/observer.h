@@ -30,6 +30,7 @@ class Observer {
   // Whether the report has changed much since the last call. Call several times in each timeout.
   bool TakeNews();
   bool IsAtEase() const { return !load_.loop_is_busy() && !load_.link_is_full(); }
+  bool MeetsQueues() const { return Now() < queues_fade_at_; }
   bool SawCrashOf(MemberId member) const;
   void NoteNews();
   // Ends early when there is news.
@@ -45,6 +46,7 @@ class Observer {
     pb::Sighting::Finding finding = pb::Sighting::NONE;
     std::optional<Duration> delay = {};   // Of this round's answer.
     Duration quickest = Duration::max();  // Of its answers to small probes.
+    MonotonicTime answered_at = Now();
     bool on_trial = false;
     bool busy = false;      // By its own account.
     bool was_late = false;  // At the last probe.
@@ -62,6 +64,7 @@ class Observer {
   void Compare(NodeId node, Subject& subject, bool padded);
   bool IsOutdone(NodeId node) const;
   void Find(Subject& subject, pb::Sighting::Finding finding);
+  void MeasureQueues();
   void MeasureLoad();
   bool IsOnTrial();
 
@@ -87,6 +90,8 @@ class Observer {
   Duration loop_time_{};
   pb::HeartbeatRequest load_;
   double loop_share_ = 0;
+  MonotonicTime last_round_ = Now();  // Of small probes.
+  MonotonicTime queues_fade_at_ = MonotonicTime::min();
   MonotonicTime next_spot_check_ = MonotonicTime::min();
   MemberId self_{};
   MemberId spared_trial_{};  // The member whose successor needs none.

@@ -5,6 +5,7 @@
 #include "node/committer/bookmark_waits.h"
 #include "node/committer/checkpointer.h"
 #include "node/common/options.h"
+#include "node/member/election.h"
 #include "node/member/objections.h"
 #include "node/read/layout_advice.h"
 #include "node/read/read_admission.h"
@@ -30,7 +31,7 @@ class StatusService {
                 const Checkpointer& checkpointer, const LossService& losses,
                 const GuardedArchive& archive, const ReadAdmission& admission, Usage& usage,
                 const LayoutAdvice& advice, const Appender& appender, const Notes& notes,
-                const Freshness& freshness, const Objections& objections,
+                const Freshness& freshness, const Objections& objections, const Election& election,
                 const BookmarkWaits& bookmarks, LogStore& log_store,
                 std::span<const LogMember> log_members)
       : log_(log),
@@ -55,6 +56,7 @@ class StatusService {
         notes_(notes),
         freshness_(freshness),
         objections_(objections),
+        election_(election),
         bookmarks_(bookmarks),
         log_store_(log_store),
         log_members_(log_members) {}
@@ -88,6 +90,7 @@ class StatusService {
   const Notes& notes_;
   const Freshness& freshness_;
   const Objections& objections_;
+  const Election& election_;
   const BookmarkWaits& bookmarks_;
   LogStore& log_store_;
   std::span<const LogMember> log_members_;

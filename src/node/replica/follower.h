@@ -58,21 +58,25 @@ class Follower {
   // How often an idle member passes a barrier. It also polls the committer at least that often.
   Duration SteadyPeriod() const { return options_.failure_timeout / 8; }
 
-  // The failure timeout, as `AdaptiveTimeout` has stretched it.
-  Duration Timeout() const { return adaptive_.Timeout(Now()); }
+  // How long to wait for the log: the failure timeout, as `AdaptiveTimeout` has stretched it.
+  Duration Timeout() const { return adaptive_.LogTimeout(Now()); }
+  // Whether its relay or the committer still runs, and so only the log is late.
+  bool HearsASource() const { return Hears(place().relay) || Hears(log_.state().committer); }
 
   const RelayTree::Place& place() const { return tree_.place(); }
   // Whether others take their barriers from this node.
   bool HasFollowers() const { return log_.IsCommitter() || place().relays; }
   // Whether the committer has just answered this node, or else the relay that has just answered it.
   // A relay's requests name those who ask it, so the committer hears of this node too.
-  bool IsInTouch() const { return Now() < in_touch_until_; }
+  bool IsInTouch() const { return Now() - adaptive_.Timeout(Now()) * 3 / 8 < in_touch_at_; }
+  MonotonicTime in_touch_at() const { return in_touch_at_; }
   // The next request tells the committer that a follower has applied this batch.
   void PassOnProgress(MemberId follower, std::uint64_t batch) { progress_[Raw(follower)] = batch; }
 
  private:
   Duration PollGap(std::uint64_t records_brought) const;
   std::pair<MemberId, MemberId> Sources() const { return {log_.state().committer, place().relay}; }
+  bool Hears(MemberId source) const;
   Task<Status> FollowWhileSourcesStay();
   Task<Status> Ask(MemberId source, pb::FollowRequest::Wait wait, Duration timeout);
   Task<> Apply(std::uint64_t number, Bytes batch);
@@ -90,7 +94,7 @@ class Follower {
   std::function<Task<Status>()> check_;
   ReadPage read_page_;
   MonotonicTime followed_at_ = MonotonicTime::min();  // The last barrier that could be believed.
-  MonotonicTime in_touch_until_ = MonotonicTime::min();
+  MonotonicTime in_touch_at_ = MonotonicTime::min();
   MonotonicTime shun_relay_until_ = MonotonicTime::min();
   google::protobuf::Map<std::uint64_t, std::uint64_t> progress_;
   MonotonicTime hurried_until_ = MonotonicTime::min();

@@ -403,8 +403,10 @@ Task<Status> LogBookmark::NameReached(std::uint64_t batch) {
 }
 
 Task<Status> LogBookmark::Save(Place place) {
+  const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await Write(next_slot_, place));
   UPWELL_CO_TRY(co_await file_->Sync());
+  sync_times_.Note(Now() - began, Now());
   next_slot_ = (next_slot_ + 1) % kSyncedSlots;
   co_return Status();
 }

@@ -10,6 +10,7 @@
 #include "base/signal.h"
 #include "node/replica/log_view.h"
 #include "node/replica/relay_tree.h"
+#include "placement/sync_times.h"
 #include "rpc/caller.h"
 #include "rpc/reply.h"
 #include "runtime/disk.h"
@@ -55,6 +56,9 @@ class LogBookmark {
     bool is_sure = false;
   };
   const Found& found() const { return found_; }
+
+  // Every node syncs its bookmark all the time, so this compares their disks.
+  Duration QuickestSync() const { return sync_times_.Quickest(); }
 
   // Moves the bookmark along with the log. Requires that `Check` passed.
   Task<> Run();
@@ -128,6 +132,7 @@ class LogBookmark {
   Version pulse_{};
   Track written_;
   Track synced_;
+  SyncTimes sync_times_;
   std::map<MemberId, Helper> helpers_;
   Scope asking_;
 };

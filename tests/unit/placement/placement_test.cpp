@@ -187,20 +187,32 @@ TEST_F(DetectorTest, WaitsForAnObserverToAgree) {
   EXPECT_EQ(Pass(50ms, 4), std::vector{members[4]});
 }
 
-TEST(AdaptiveTimeoutTest, StretchesOnlyForTwoLateMembersOfALargeClusterAndThenFades) {
+TEST(AdaptiveTimeoutTest, StretchesOnlyForTwoLateMembersAndThenFades) {
+  for (const std::size_t members : {3, 64, 256}) {
+    const MonotonicTime now;
+    AdaptiveTimeout adaptive(1s);
+    adaptive.SetMembers(members);
+    for (int i = 0; i < 3; ++i) adaptive.NoteDelayOf(MemberId{1}, 900ms, now);
+    EXPECT_EQ(adaptive.Timeout(now), 1s);
+    adaptive.NoteDelayOf(MemberId{2}, 500ms, now);
+    EXPECT_EQ(adaptive.Timeout(now), 2s);
+    EXPECT_EQ(adaptive.Timeout(now + 15s), 1s);
+    adaptive.NoteDelay(1h, now);
+    EXPECT_EQ(adaptive.Timeout(now), 5s);
+    EXPECT_EQ(adaptive.Timeout(now + 60s), 1s);
+  }
+}
+
+TEST(AdaptiveTimeoutTest, ASlowLogStretchesOnlyTheWaitForItAndOnlyInALargeCluster) {
   const MonotonicTime now;
   AdaptiveTimeout adaptive(1s);
   adaptive.SetMembers(64);
-  for (int i = 0; i < 3; ++i) adaptive.NoteDelayOf(MemberId{1}, 900ms, now);
+  adaptive.NoteLogDelay(1h, now);
   EXPECT_EQ(adaptive.Timeout(now), 1s);
-  adaptive.NoteDelayOf(MemberId{2}, 500ms, now);
-  EXPECT_EQ(adaptive.Timeout(now), 2s);
-  EXPECT_EQ(adaptive.Timeout(now + 15s), 1s);
-  adaptive.NoteDelay(1h, now);
-  EXPECT_EQ(adaptive.Timeout(now), 5s);
-  EXPECT_EQ(adaptive.Timeout(now + 60s), 1s);
+  EXPECT_EQ(adaptive.LogTimeout(now), 5s);
+  EXPECT_EQ(adaptive.LogTimeout(now + 60s), 1s);
   adaptive.SetMembers(15);
-  EXPECT_EQ(adaptive.Timeout(now), 1s);
+  EXPECT_EQ(adaptive.LogTimeout(now), 1s);
 }
 
 }  // namespace
