@@ -49,8 +49,9 @@ Options that lost, and wrong guesses:
 ## A slow disk
 
 A disk was bad once it lagged by 2 s, so one that synced in 1.5 s stayed, and steps took 8 s. A lag also says nothing of an idle disk, with which it could be compared.
-But every node syncs its bookmark about once a second, busy or not. It now reports the quickest sync of the last 4 s, and of at least three.
-A disk is slow if that is over half a timeout and eight times the median. If several are slow, those that move the most bytes are spared.
+But every node syncs its bookmark about once a second, busy or not. It now reports how long the latest took.
+A disk is slow once that has been over half a timeout, and eight times the median, for four timeouts on end. If several are slow, those that move the most bytes are spared.
+The first design had each node report its quickest sync of the last 4 s. When all disks slow down together, the first whose window has turned over would then look slow alone.
 
 It then goes the way of a hung disk: it is expelled, registers again, and gets no shards while it is slow. `status` names it, and it moves etcd's leader off its machine.
 A quarantine was the first idea. But the committer has no heartbeats from such a node, and the observers would have released it every 15 s.

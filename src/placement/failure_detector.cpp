@@ -21,8 +21,10 @@ constexpr int kSlowDiskTimeouts = 2;
 // Idle peers have no lag, so they say nothing of what a load does to a disk. Every write goes to
 // two nodes, so load shows in at least one more. Such disks get this many timeouts.
 constexpr int kSlowDiskTimeoutsInCompany = 10;
-// So is one whose quickest sync takes this many times as long as the usual one, and half a timeout.
+// So is one whose syncs take half a timeout, and this many times as long as most do, for this many
+// timeouts on end.
 constexpr int kSlowSyncFactor = 8;
+constexpr int kSlowSyncTimeouts = 4;
 // A member lacks the archive once its trials have failed, and another's have passed, for this many
 // timeouts and for this many times as long as the other's take.
 constexpr int kArchivePatience = 4;
@@ -71,24 +73,30 @@ bool FailureDetector::DiskIsBad(const Record& record, MonotonicTime now) const {
 }
 
 // Every node syncs its bookmark whether or not it is written to, so idle ones can be compared too.
-void FailureDetector::CompareDisks(const LogState& state, const Evidence& evidence) {
+void FailureDetector::CompareDisks(const LogState& state, const Evidence& evidence,
+                                   MonotonicTime now) {
   slow_disks_.clear();
   std::vector<Duration> syncs;
   for (const auto& [id, record] : records_) {
-    const Duration sync(record.vitals.disk_sync_ns());
-    if (sync > 0ns) syncs.push_back(sync);
-    if (sync > timeout_ / 2) slow_disks_.insert(id);
+    if (record.vitals.disk_sync_ns() > 0) syncs.emplace_back(record.vitals.disk_sync_ns());
   }
-  if (slow_disks_.empty()) return;
   std::ranges::sort(syncs);
-  usual_sync_ = syncs[(syncs.size() - 1) / 2];
+  usual_sync_ = syncs.empty() ? 0ns : syncs[(syncs.size() - 1) / 2];
+  const Duration limit = std::max(timeout_ / 2, kSlowSyncFactor * usual_sync_);
   // Every write goes to two nodes, so a load shows in at least two.
-  const bool in_company = slow_disks_.size() > 1;
-  std::erase_if(slow_disks_, [&](MemberId id) {
+  const bool in_company = syncs.size() > 1 && syncs[syncs.size() - 2] > limit;
+  for (const auto& [id, record] : records_) {
     const NodeId node = state.members.at(id).node;
-    return Duration(records_.at(id).vitals.disk_sync_ns()) < kSlowSyncFactor * usual_sync_ ||
-           (in_company && (!evidence.IsHeard(node) || evidence.WorksMost(node)));
-  });
+    if (!evidence.IsHeard(node)) continue;
+    const Duration sync(record.vitals.disk_sync_ns());
+    if (sync <= limit || (in_company && evidence.WorksMost(node))) {
+      slow_since_.erase(node);
+      continue;
+    }
+    // When a load on all disks ends, the last sync of one outlasts those of the others.
+    const MonotonicTime since = slow_since_.try_emplace(node, now).first->second;
+    if (now - since >= std::max(kSlowSyncTimeouts * timeout_, 2 * sync)) slow_disks_.insert(id);
+  }
 }
 
 std::string FailureDetector::DescribeSlowDisk(MemberId member) const {
@@ -179,7 +187,7 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
 
   CompareTrials(state, now);
   const Evidence evidence = Gather(state, now);
-  CompareDisks(state, evidence);
+  CompareDisks(state, evidence, now);
   calls_fail_since_ = CallsFail(state, evidence) ? std::min(calls_fail_since_, now) : kNever;
   const bool has_observers = records_.size() > 2;
   std::map<MemberId, std::string> expel;
@@ -219,7 +227,8 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
 std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime now) const {
   const auto unheard = [](const auto& record) { return !record.second.ever_heard; };
   // Listing them takes milliseconds in a large cluster, and matters only for those.
-  const auto seated = std::ranges::any_of(records_, unheard) ? Seated(state) : std::set<MemberId>();
+  const bool matters = std::ranges::any_of(records_, unheard) || !slow_since_.empty();
+  const auto seated = matters ? Seated(state) : std::set<MemberId>();
   std::set<NodeId> usable;
   std::multimap<MonotonicTime, NodeId> shunned;
   bool awaited = false;  // Someone better may soon be heard from.
@@ -235,7 +244,8 @@ std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime no
     const auto until = shunned_until_.find(node);
     if (until != shunned_until_.end() && now < until->second) {
       shunned.emplace(until->second, node);
-    } else if (record.vitals.on_trial() && !Sabotaged("trust-returning-node")) {
+    } else if ((record.vitals.on_trial() && !Sabotaged("trust-returning-node")) ||
+               (slow_since_.contains(node) && !seated.contains(id))) {
       shunned.emplace(now, node);
     } else {
       usable.insert(node);

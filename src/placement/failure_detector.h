@@ -61,7 +61,7 @@ class FailureDetector {
   };
 
   bool DiskIsBad(const Record& record, MonotonicTime now) const;
-  void CompareDisks(const LogState& state, const Evidence& evidence);
+  void CompareDisks(const LogState& state, const Evidence& evidence, MonotonicTime now);
   bool FailsTrials(const Record& record) const;
   bool CallsFail(const LogState& state, const Evidence& evidence) const;
   void CompareTrials(const LogState& state, MonotonicTime now);
@@ -72,7 +72,8 @@ class FailureDetector {
   MonotonicTime calls_fail_since_ = kNever;
   std::map<MemberId, Record> records_;
   std::map<MemberId, MonotonicTime> lagged_at_;  // Those whose disks have lately been slow.
-  std::set<MemberId> slow_disks_;
+  std::map<NodeId, MonotonicTime> slow_since_;   // Those whose syncs are far slower than most.
+  std::set<MemberId> slow_disks_;                // And have long been.
   Duration usual_sync_{};
   std::map<NodeId, MonotonicTime> shunned_until_;
   std::set<MemberId> witnesses_;

@@ -285,13 +285,18 @@ TEST(DiskThatSyncsSlowly, IsSparedIfItSoonRecoversOrAllAreSlow) {
   SimDisk& disk = step.Combiner().disk;
   for (int i = 0; i < 5; ++i) {
     disk.conditions.sync_delay = 1500ms;
-    scenario.world.RunFor(2500ms);
+    scenario.world.RunFor(2s);
     disk.conditions = {};
     scenario.world.RunFor(2s);
   }
   for (Machine& node : scenario.cluster.machines) node.disk.conditions.sync_delay = 300ms;
   disk.conditions.sync_delay = 1500ms;
   scenario.world.RunFor(20s);
+  for (Machine& node : scenario.cluster.machines)
+    node.disk.conditions.sync_delay = 1s + node.index * 100ms;
+  scenario.world.RunFor(10s);
+  for (Machine& node : scenario.cluster.machines) node.disk.conditions = {};
+  scenario.world.RunFor(10s);
   EXPECT_EQ(scenario.Total("expulsions"), 0);
 }
 

@@ -28,6 +28,8 @@ constexpr std::string_view kReachedPrefix = "log-reached-";
 // Unless a commit waits for it, the bookmark may lag by this much.
 constexpr Duration kGapBetweenSyncs = 100ms;
 constexpr Duration kGapBetweenWrites = 2ms;
+// The log gets a batch about once a second.
+constexpr Duration kSyncMemory = 2s;
 constexpr Duration kNoteTimeout = 10s;
 // A disk that has failed or hung for this long counts as a machine that is down.
 constexpr Duration kStuckAfter = kNoteTimeout / 2;
@@ -402,11 +404,19 @@ Task<Status> LogBookmark::NameReached(std::uint64_t batch) {
   co_return Status();
 }
 
+Duration LogBookmark::LatestSync() const {
+  const MonotonicTime now = Now();
+  return std::max(now - std::min(sync_began_, now),
+                  last_sync_ended_ > now - kSyncMemory ? last_sync_ : 0ns);
+}
+
 Task<Status> LogBookmark::Save(Place place) {
-  const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await Write(next_slot_, place));
-  UPWELL_CO_TRY(co_await file_->Sync());
-  sync_times_.Note(Now() - began, Now());
+  sync_began_ = Now();
+  const Status synced = co_await file_->Sync();
+  last_sync_ended_ = Now();
+  last_sync_ = last_sync_ended_ - std::exchange(sync_began_, kNever);
+  UPWELL_CO_TRY(synced);
   next_slot_ = (next_slot_ + 1) % kSyncedSlots;
   co_return Status();
 }

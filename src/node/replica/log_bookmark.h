@@ -10,7 +10,6 @@
 #include "base/signal.h"
 #include "node/replica/log_view.h"
 #include "node/replica/relay_tree.h"
-#include "placement/sync_times.h"
 #include "rpc/caller.h"
 #include "rpc/reply.h"
 #include "runtime/disk.h"
@@ -57,8 +56,9 @@ class LogBookmark {
   };
   const Found& found() const { return found_; }
 
-  // Every node syncs its bookmark all the time, so this compares their disks.
-  Duration QuickestSync() const { return sync_times_.Quickest(); }
+  // Every node syncs its bookmark all the time, so this compares their disks. It is the last sync
+  // or the one under way, whichever is longer, and zero if there has been none lately.
+  Duration LatestSync() const;
 
   // Moves the bookmark along with the log. Requires that `Check` passed.
   Task<> Run();
@@ -132,7 +132,9 @@ class LogBookmark {
   Version pulse_{};
   Track written_;
   Track synced_;
-  SyncTimes sync_times_;
+  MonotonicTime sync_began_ = kNever;  // Of the one under way.
+  MonotonicTime last_sync_ended_ = MonotonicTime::min();
+  Duration last_sync_{};
   std::map<MemberId, Helper> helpers_;
   Scope asking_;
 };
