@@ -69,4 +69,33 @@ is held up, and remembers that for three times as long as it lasted. If a quarte
 The excuse at 40 MB/s stays beside that. From inside, a choked link has the same queue as a full one, so a queue alone cannot clear a single node. Proof that other links
 do better would take padded probes, which a shaper's burst fools. Both rules only ever spare a node. The price is that a sick node is found later while many links are full.
 
-FIGURES
+## Figures
+
+One run with real processes had only the changes of the first section, and the first row of the second. It had 16 nodes on four cores, 3,000 ranks and 100 readers, with TLS,
+and etcd stood still for 0.7 s in every step. The committer's machine was cut off amid a step. The column for 0.6.0 is an earlier single run on a busier machine, so the two were not timed in turn.
+
+| Longest step / read, s | 0.6.0 | Ranks stay combined |
+| --- | --- | --- |
+| Calm | 1.1 / 1.0 | 1.4 / 1.25 |
+| The loss | 11.9 / 4.8 | 4.0 / 1.5 |
+| The return | 9.1 / 2.0 | 1.8 / 1.4 |
+| Writes that went alone | 5,448 | 0 |
+
+The loss missed its target there, and etcd's stalls still stretched the timeout in that run. The later changes have been shown only in the simulator, where these bounds hold.
+Their stories were not run on the old code, and no change was timed by itself.
+
+| Story | Bound on the step |
+| --- | --- |
+| A combiner crashes, at 30 moments | 0.5 s |
+| A combiner or the committer is paused or cut off, at 40 moments | 2 s |
+| One of 64 is cut off, 3 s after etcd has stalled for 2 s | 1.6 s |
+| The committer and one more of 64 are cut off, while etcd stalls for 1 s | 2 s |
+| One disk syncs in 1.5 s | 0.3 s from the tenth second on |
+
+With all eight links at 4 Mbit/s for 30 s, the code before these changes replaced its committer, expelled three healthy nodes and put two in quarantine. That run has not been repeated since the changes.
+
+## What is left
+
+- A slow disk under etcd alone is not noticed, since only the nodes' disks are compared.
+- After etcd has stalled for over 3 s, a member replaces the committer for no reason. That costs a few milliseconds.
+- A calm step waits for two commits in a row at each combiner: its first batch leaves with one write, and the next waits for that commit. Whether that explains the 820 ms of a calm step at full size was not measured.
