@@ -11,11 +11,11 @@ high, runs differ by 15%, and a stall can differ threefold. With 192 jobs, 1.17 
 
 | | ns a delivered byte | The limit |
 | --- | --- | --- |
-| Kernel TCP and AES, at both ends | 0.85 | 0.47: bare TLS for the 0.72 of a byte that is not land |
+| Kernel TCP and AES, at both ends | 0.80 | 0.47: bare TLS for the 0.72 of a byte that is not land |
 | The client restores land | 0.38 | 0.05 |
 | The node cuts | 0.25 | 0.10 |
 | Page faults and giving pages back, at both ends | 0.33 | 0 |
-| The deciding threads, without those | 0.88 | |
+| The deciding threads, without those | 0.80 | |
 | The job's thread, of which 0.13 is its check of the cells | 0.48 | |
 | All | 4.5 | |
 
@@ -62,7 +62,7 @@ A loop that placed cuts in cold memory parts the client's two changes. In three 
 with vectors, and 0.16 each time with the caches passed too. So most of the gain is the second's, and it is still three times the limit.
 
 Cutting in turns gained less than I expected: the cut waits for its cold image, not for the buffer. It stays because an answer that is leaving now takes
-at most 256 KiB of the pool, unless it is an excerpt of the packed form.
+about 256 KiB of the pool, unless it is an excerpt of the packed form.
 
 **The most jobs that stall at most 1% were not measured,** since the machine was never quiet. The scorecard's rows `capacity/*` replay the main job with
 32, 64 and 96 jobs for each core, and have yet to be run. The replayer now checks cells in C, at 0.05 ns a byte, where making them in NumPy took 0.38.
