@@ -1,11 +1,13 @@
 #include "base/bytes.h"
 
+#include <absl/base/config.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <cstdlib>
 
 #include "base/check.h"
+#include "base/page_pool.h"
 
 // See xxh3.c.
 extern "C" decltype(XXH3_64bits_withSeed) xxh3_avx2, xxh3_avx512f;
@@ -13,30 +15,36 @@ extern "C" decltype(XXH3_64bits_withSeed) xxh3_avx2, xxh3_avx512f;
 namespace upwell {
 namespace {
 
-constexpr std::size_t kLeastPagedBytes = 64 << 10;
+// A smaller buffer would waste much of its last page. The addresses of a larger one are not kept.
+constexpr std::size_t kLeastPooledBytes = 16 * kKiB;
+constexpr std::size_t kMostPooledBytes = 128 * kMiB;
+
+bool IsPooled([[maybe_unused]] std::size_t size) {
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER  // It checks only the heap.
+  return false;
+#else
+  return size >= kLeastPooledBytes && size <= kMostPooledBytes;
+#endif
+}
 
 }  // namespace
 
 Bytes Bytes::Allocate(std::size_t size) {
-  // jemalloc would start it at a random offset, and so spread it over one more page.
-  if (size >= kLeastPagedBytes && size % kDirectIoAlignment == 0) return AllocateAligned(size);
-  Bytes bytes;
-  bytes.data_ = static_cast<std::byte*>(std::malloc(std::max<std::size_t>(size, 1)));
-  UPWELL_CHECK(bytes.data_ != nullptr, "cannot allocate {} bytes", size);
-  bytes.owner_ = std::shared_ptr<void>(bytes.data_, std::free);
-  bytes.size_ = size;
-  return bytes;
+  if (IsPooled(size)) return AllocateAligned(size);
+  auto* storage = static_cast<std::byte*>(std::malloc(std::max<std::size_t>(size, 1)));
+  UPWELL_CHECK(storage != nullptr, "cannot allocate {} bytes", size);
+  return Adopt({storage, std::free}, size);
 }
 
 Bytes Bytes::AllocateAligned(std::size_t size) {
+  if (std::byte* pooled = IsPooled(size) ? PagePool::OfProcess().Take(size) : nullptr) {
+    const auto give_back = [size](std::byte* data) { PagePool::OfProcess().GiveBack(data, size); };
+    return Adopt({pooled, give_back}, size);
+  }
   void* storage = nullptr;
   UPWELL_CHECK(posix_memalign(&storage, kDirectIoAlignment, std::max<std::size_t>(size, 1)) == 0,
                "cannot allocate {} bytes", size);
-  Bytes bytes;
-  bytes.owner_ = std::shared_ptr<void>(storage, std::free);
-  bytes.data_ = static_cast<std::byte*>(storage);
-  bytes.size_ = size;
-  return bytes;
+  return Adopt({static_cast<std::byte*>(storage), std::free}, size);
 }
 
 Bytes Bytes::Adopt(std::shared_ptr<std::byte> storage, std::size_t size) {

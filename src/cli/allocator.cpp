@@ -14,6 +14,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/page_pool.h"
 #include "host/posix.h"
 #include "host/shared_pools.h"
 
@@ -32,23 +33,38 @@ std::int64_t ResidentBytes(const Fd& statm) {
 
 void ReturnFreedPages() {
   mallctl(fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL).c_str(), nullptr, nullptr, nullptr, 0);
+  PagePool::OfProcess().ReturnRefilled();
 }
 
-bool StartReturningFreedPages() {
+// Gives false, and does nothing, while an earlier one runs.
+template <void (*Work)()>
+bool StartElsewhere() {
   static std::atomic<bool> running = false;
   if (running.exchange(true)) return false;
   WorkThreads().Submit([] {
-    ReturnFreedPages();
+    Work();
     running = false;
   });
   return true;
 }
 
+void TrimPool() { PagePool::OfProcess().Trim(); }
+
+std::int64_t LimitSparePages(std::int64_t room_bytes) {
+  constexpr std::int64_t kMostReturnedHereBytes = 8 * kMiB;  // Takes about a millisecond.
+  const PagePool::Spares spares = PagePool::OfProcess().LimitGrowth(room_bytes);
+  if (spares.excess_bytes > 0) PagePool::OfProcess().Trim(kMostReturnedHereBytes);
+  if (spares.excess_bytes > kMostReturnedHereBytes) StartElsewhere<TrimPool>();
+  return spares.size_bytes;
+}
+
 }  // namespace
 
-ProcessMemory OwnProcessMemory() {
+ProcessMemory OwnProcessMemory(std::int64_t nodes) {
   const auto statm = std::make_shared<Fd>(open("/proc/self/statm", O_RDONLY | O_CLOEXEC));
-  return {[statm] { return ResidentBytes(*statm); }, ReturnFreedPages, StartReturningFreedPages};
+  return {[statm, nodes] { return ResidentBytes(*statm) / nodes; }, ReturnFreedPages,
+          StartElsewhere<ReturnFreedPages>,
+          [nodes](std::int64_t room_bytes) { return LimitSparePages(room_bytes * nodes) / nodes; }};
 }
 
 void RestartWithDriverAllocator(char** argv) {
@@ -66,6 +82,6 @@ void RestartWithDriverAllocator(char** argv) {
 
 }  // namespace upwell
 #else
-upwell::ProcessMemory upwell::OwnProcessMemory() { return {}; }
+upwell::ProcessMemory upwell::OwnProcessMemory(std::int64_t /*nodes*/) { return {}; }
 void upwell::RestartWithDriverAllocator(char** /*argv*/) {}
 #endif

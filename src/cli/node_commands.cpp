@@ -64,9 +64,7 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup set
   NodeOptions options = setup.settings.node;
   options.beside_etcd = HostsEtcd(setup.settings);
   options.interface_bytes = InterfaceBytes;
-  options.process_memory = OwnProcessMemory();
-  if (auto& resident = options.process_memory.resident_bytes)
-    resident = [whole = resident, nodes] { return whole() / nodes; };
+  options.process_memory = OwnProcessMemory(nodes);
   UPWELL_CO_LET(disk, Blame("dir", OpenDisk(runtime, options.dir)));
   options.annotate = [&setup, nodes, at_risk = RisksWrites(setup.settings),
                       hosts_etcd = options.beside_etcd](Counters& counters) {

@@ -1,9 +1,5 @@
 #include "grid/chunk_cells.h"
 
-#include <malloc.h>
-#include <sys/mman.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -49,18 +45,6 @@ std::int64_t WordsFor(std::int64_t cells) { return (cells + kWordBits - 1) / kWo
 std::int64_t HeadBytes(std::int64_t cells) { return (1 + WordsFor(cells)) * kWordBytes; }
 bool Saves(std::int64_t bytes, std::int64_t plain_bytes) {
   return bytes < plain_bytes - plain_bytes / kLeastSavingDivisor;
-}
-
-// An allocator may round a size up by a quarter, which is about what land saves, and take pages
-// that are still resident for that.
-Bytes AllocateTightly(std::size_t size) {
-  Bytes bytes = Bytes::Allocate(size);
-  const std::size_t page = getpagesize();
-  void* spare = bytes.mutable_data() + size;
-  std::size_t spare_bytes = malloc_usable_size(bytes.mutable_data()) - size;
-  if (std::align(page, page, spare, spare_bytes) != nullptr)
-    madvise(spare, spare_bytes / page * page, MADV_DONTNEED);
-  return bytes;
 }
 
 // A bit for each of up to 64 cells that is not land. Compilers vectorize the comparisons, and a
@@ -123,7 +107,7 @@ Bytes BeginMasked(Word land, std::span<const std::byte> mask, std::int64_t cells
       runs * kLeastMeanRunBytes > cells * cell_bytes) {
     return {};
   }
-  Bytes masked = AllocateTightly(bytes);
+  Bytes masked = Bytes::Allocate(bytes);
   std::memcpy(masked.mutable_data(), &land, kWordBytes);
   std::ranges::copy(mask, masked.mutable_data() + kWordBytes);
   return masked;
@@ -378,7 +362,7 @@ ChunkCells ChunkCells::ToKeep(PackedCells packed) {
       return *FromMasked(std::move(masked), cells, packed.cell_bytes());
     }
   }
-  packed.MoveTo(AllocateTightly(packed.bytes().size()));
+  packed.MoveTo(Bytes::Allocate(packed.bytes().size()));
   return ChunkCells(std::move(packed));
 }
 

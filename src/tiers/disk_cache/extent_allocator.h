@@ -1,22 +1,14 @@
 // Hands out the space of one file.
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 #include <optional>
-#include <utility>
+
+#include "base/extent_set.h"
 
 namespace upwell {
-
-struct Extent {
-  std::int64_t offset = 0;
-  std::int64_t size_bytes = 0;
-
-  std::int64_t end() const { return offset + size_bytes; }
-};
 
 using Extents = absl::InlinedVector<Extent, 1>;
 
@@ -34,16 +26,11 @@ class ExtentAllocator {
   void Free(Extent extent);
 
   std::int64_t limit_bytes() const { return limit_bytes_; }
-  std::int64_t free_bytes() const { return free_bytes_; }
+  std::int64_t free_bytes() const { return free_.size_bytes(); }
 
  private:
-  void Insert(Extent gap);
-  void Erase(Extent gap);
-
   std::int64_t limit_bytes_ = 0;
-  std::int64_t free_bytes_ = 0;
-  absl::btree_map<std::int64_t, std::int64_t> size_by_offset_;
-  absl::btree_set<std::pair<std::int64_t, std::int64_t>> size_and_offset_;
+  ExtentSet free_;
 };
 
 }  // namespace upwell

@@ -42,7 +42,11 @@ void Footprint::Check(std::int64_t counted_bytes, std::int64_t coming_bytes) {
   // A large allowance holds so many freed pages that returning them here would pause the node for
   // a tenth of a second. So another thread starts on them while half of it is left.
   const std::int64_t margin = (allowance - kLeastAllowanceBytes) / 2;
-  const auto measure_room = [&] { return target - process_.resident_bytes() - coming_bytes; };
+  // Spare pages fill whatever room is left, and cost no images.
+  const auto measure_room = [&] {
+    const std::int64_t unused = target - process_.resident_bytes();
+    return unused + process_.limit_spare_pages(unused + kReusableBytes - margin / 2) - coming_bytes;
+  };
   std::int64_t room = measure_room();
   if (room >= -kReusableBytes) {
     if (margin == 0 || room >= margin) {

@@ -14,6 +14,9 @@ struct ProcessMemory {
   std::function<void()> return_freed_pages;
   // The same on another thread. Gives false, and does nothing, while an earlier one runs.
   std::function<bool()> start_returning_freed_pages;
+  // The pool of buffers keeps spare pages only while the process grows by no more than this, which
+  // may be negative. Gives the size of those that it had.
+  std::function<std::int64_t(std::int64_t room_bytes)> limit_spare_pages;
 };
 
 // No count of buffers can be whole: libraries have their own, and the allocator rounds sizes up

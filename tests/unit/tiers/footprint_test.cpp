@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace upwell {
 namespace {
@@ -11,10 +12,11 @@ namespace {
 constexpr std::int64_t kCap = 1024 * kMiB;
 constexpr std::int64_t kBound = kCap + Footprint::kLeastAllowanceBytes;
 
-// Its allocator never reuses a freed page, and adds `slack` to each image.
+// Its allocator never reuses a freed page, and adds `slack` to each image. Its pool has `spare`.
 struct Process {
   std::int64_t Resident() const {
-    return static_cast<std::int64_t>(static_cast<double>(images + freed) * (1 + slack)) + other;
+    return static_cast<std::int64_t>(static_cast<double>(images + freed) * (1 + slack)) + other +
+           spare;
   }
   void Trim() {
     const std::int64_t evicted = std::max<std::int64_t>(images - footprint.limit_bytes(), 0);
@@ -35,6 +37,9 @@ struct Process {
   }
 
   bool StartReturning() { return returning_for == 0 && (returning_for = 40) != 0; }
+  std::int64_t LimitSpare(std::int64_t room) {
+    return std::exchange(spare, std::clamp<std::int64_t>(spare + room, 0, spare));
+  }
   void Return() {
     freed = 0;
     ++pauses;
@@ -45,16 +50,27 @@ struct Process {
   std::int64_t other = 30 * kMiB;
   std::int64_t images = 0;
   std::int64_t freed = 0;
+  std::int64_t spare = 0;
   int returning_for = 0;  // How many more images come before the other thread is done.
   int pauses = 0;
   Footprint footprint{
       cap,
-      {[this] { return Resident(); }, [this] { Return(); }, [this] { return StartReturning(); }},
+      {[this] { return Resident(); }, [this] { Return(); }, [this] { return StartReturning(); },
+       [this](std::int64_t room) { return LimitSpare(room); }},
       [this] { Trim(); }};
 };
 
 TEST(Footprint, FreedPagesAndWhatTheAllowanceCoversCostNoImages) {
   Process process;
+  EXPECT_LE(process.Churn(), kBound);
+  EXPECT_EQ(process.images, kCap);
+}
+
+TEST(Footprint, SparePagesFillOnlyTheRoomThatIsLeftAndCostNoImages) {
+  Process process{.spare = kCap};
+  EXPECT_LE(process.Churn(10), kBound);
+  EXPECT_GE(process.spare, kCap - 4 * kMiB);
+  EXPECT_EQ(process.footprint.limit_bytes(), kCap);
   EXPECT_LE(process.Churn(), kBound);
   EXPECT_EQ(process.images, kCap);
 }
