@@ -1,10 +1,8 @@
 #include "base/bytes.h"
 
-#include <absl/base/config.h>
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/check.h"
 #include "base/page_pool.h"
@@ -15,37 +13,19 @@ extern "C" decltype(XXH3_64bits_withSeed) xxh3_avx2, xxh3_avx512f;
 namespace upwell {
 namespace {
 
-// A smaller buffer would waste much of its last page. The addresses of a larger one are not kept.
-constexpr std::size_t kLeastPooledBytes = 16 * kKiB;
-constexpr std::size_t kMostPooledBytes = 128 * kMiB;
+static_assert(PagePool::kPageBytes % Bytes::kDirectIoAlignment == 0);
 
-bool IsPooled([[maybe_unused]] std::size_t size) {
-#ifdef ABSL_HAVE_ADDRESS_SANITIZER  // It checks only the heap.
-  return false;
-#else
-  return size >= kLeastPooledBytes && size <= kMostPooledBytes;
-#endif
+Bytes MustAllocate(std::size_t size, BufferStart start) {
+  std::shared_ptr<std::byte> storage = TryAllocate(size, start);
+  UPWELL_CHECK(storage != nullptr, "cannot allocate {} bytes", size);
+  return Bytes::Adopt(std::move(storage), size);
 }
 
 }  // namespace
 
-Bytes Bytes::Allocate(std::size_t size) {
-  if (IsPooled(size)) return AllocateAligned(size);
-  auto* storage = static_cast<std::byte*>(std::malloc(std::max<std::size_t>(size, 1)));
-  UPWELL_CHECK(storage != nullptr, "cannot allocate {} bytes", size);
-  return Adopt({storage, std::free}, size);
-}
+Bytes Bytes::Allocate(std::size_t size) { return MustAllocate(size, BufferStart::kAnywhere); }
 
-Bytes Bytes::AllocateAligned(std::size_t size) {
-  if (std::byte* pooled = IsPooled(size) ? PagePool::OfProcess().Take(size) : nullptr) {
-    const auto give_back = [size](std::byte* data) { PagePool::OfProcess().GiveBack(data, size); };
-    return Adopt({pooled, give_back}, size);
-  }
-  void* storage = nullptr;
-  UPWELL_CHECK(posix_memalign(&storage, kDirectIoAlignment, std::max<std::size_t>(size, 1)) == 0,
-               "cannot allocate {} bytes", size);
-  return Adopt({static_cast<std::byte*>(storage), std::free}, size);
-}
+Bytes Bytes::AllocateAligned(std::size_t size) { return MustAllocate(size, BufferStart::kOnPage); }
 
 Bytes Bytes::Adopt(std::shared_ptr<std::byte> storage, std::size_t size) {
   Bytes bytes;

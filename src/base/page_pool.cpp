@@ -1,15 +1,27 @@
 #include "base/page_pool.h"
 
+#include <absl/base/config.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bit>
+#include <cstdlib>
 
 namespace upwell {
 namespace {
 
+// A smaller buffer would waste much of its last page, and a larger one is seldom asked for again.
+constexpr std::size_t kLeastPooledBytes = 16 * kKiB;
+constexpr std::size_t kMostPooledBytes = 128 * kMiB;
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+constexpr bool kUsesPool = false;  // It checks only the heap.
+#else
+constexpr bool kUsesPool = true;
+#endif
+
+constexpr std::int64_t kSpareDivisor = 4;
 constexpr std::int64_t kLeastMappingBytes = 32 * kMiB;
 // A mapping adds this part of what is in use, so even a large node has only about a hundred.
 constexpr std::int64_t kMappingDivisor = 8;
@@ -30,8 +42,9 @@ Extent UnitsIn(std::int64_t unit, Extent extent) {
 
 std::byte* AddressOf(Extent extent) { return std::bit_cast<std::byte*>(extent.offset); }
 
-// So that no thread is in the middle of making it when another forks.
-[[maybe_unused]] const PagePool& kMadeAtLoad = PagePool::OfProcess();
+// A fork runs the handler that was registered first last. The pool's must be that one, since
+// threads free buffers while they hold locks that other handlers wait for.
+[[gnu::constructor(101)]] void MakePoolFirst() { PagePool::OfProcess(); }
 
 }  // namespace
 
@@ -106,7 +119,7 @@ bool PagePool::Map(std::int64_t size_bytes) {
 
 // Returning less than a huge page would break one up.
 std::int64_t PagePool::ExcessBytes() const {
-  std::int64_t kept_bytes = std::max(kLeastSpareLimitBytes, used_bytes_);
+  std::int64_t kept_bytes = std::max(kLeastSpareLimitBytes, used_bytes_ / kSpareDivisor);
   if (limit_bytes_)
     kept_bytes = std::clamp<std::int64_t>(*limit_bytes_ - used_bytes_, 0, kept_bytes);
   const std::int64_t excess_bytes = spare_.size_bytes() - kept_bytes;
@@ -160,6 +173,35 @@ void PagePool::Return(Extent extent, std::unique_lock<std::mutex>& lock) {
     madvise(AddressOf(pages), pages.size_bytes, MADV_DONTNEED);
   lock.lock();
   free_.Add(extent);
+  // A process may be short of addresses too.
+  std::erase_if(mappings_, [&](const Extent& mapping) {
+    const Extent usable = UnitsIn(kHugePageBytes, mapping);
+    if (usable.offset >= extent.end() || usable.end() <= extent.offset || !free_.Covers(usable) ||
+        spare_.Touches(usable) || munmap(AddressOf(mapping), mapping.size_bytes) != 0) {
+      return false;
+    }
+    free_.Remove(usable);
+    return true;
+  });
+}
+
+std::shared_ptr<std::byte> TryAllocate(std::size_t size, BufferStart start) {
+  const bool is_pooled = kUsesPool && size >= kLeastPooledBytes && size <= kMostPooledBytes;
+  if (std::byte* pooled = is_pooled ? PagePool::OfProcess().Take(size) : nullptr)
+    return {pooled, [size](std::byte* data) { PagePool::OfProcess().GiveBack(data, size); }};
+
+  void* buffer = nullptr;
+  if (start == BufferStart::kAnywhere && size <= kMostPooledBytes) {
+    buffer = std::malloc(std::max<std::size_t>(size, 1));
+    // Not `aligned_alloc`: conda-forge's jemalloc lacks it, and so would have to free glibc's
+    // memory.
+  } else if (posix_memalign(&buffer, PagePool::kPageBytes, std::max<std::size_t>(size, 1)) != 0) {
+    return nullptr;
+  } else if (size > kMostPooledBytes) {
+    madvise(buffer, size, MADV_HUGEPAGE);
+  }
+  if (buffer == nullptr) return nullptr;
+  return {static_cast<std::byte*>(buffer), std::free};
 }
 
 }  // namespace upwell

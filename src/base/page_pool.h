@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -21,7 +22,7 @@ class PagePool {
  public:
   static constexpr std::int64_t kPageBytes = 4 * kKiB;
   static constexpr std::int64_t kHugePageBytes = 2 * kMiB;
-  // Spares are kept up to this size, or up to the size of the buffers in use.
+  // Spares are kept up to this size, or up to a quarter of the buffers in use.
   static constexpr std::int64_t kLeastSpareLimitBytes = 64 * kMiB;
 
   PagePool() = default;
@@ -64,5 +65,13 @@ class PagePool {
   std::optional<std::int64_t> limit_bytes_;  // For the used and the spare together.
   std::int64_t refilled_from_ = 0;
 };
+
+// Where a buffer starts. Direct I/O needs a page.
+enum class BufferStart : std::uint8_t { kAnywhere, kOnPage };
+
+// From the pool of the process if the size suits that, or else from the heap. Null if there is no
+// memory. `Bytes::Allocate` is the same for sizes that cannot fail.
+std::shared_ptr<std::byte> TryAllocate(std::size_t size,
+                                       BufferStart start = BufferStart::kAnywhere);
 
 }  // namespace upwell

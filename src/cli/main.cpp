@@ -13,10 +13,11 @@
 
 // jemalloc's settings. Freed pages go back to the kernel within a second, so that resident memory
 // follows live bytes. Few arenas, since buffers are seldom freed by the thread that made them.
-// Threads cache only small objects, since a node has dozens of threads.
+// A node has dozens of threads, so they cache nothing larger than the buffer that OpenSSL makes
+// for each record.
 extern "C" const char* const malloc_conf =
     "background_thread:true,max_background_threads:1,narenas:2,dirty_decay_ms:1000,"
-    "muzzy_decay_ms:0,tcache_max:4096";
+    "muzzy_decay_ms:0,tcache_max:20480";
 
 int main(int argc, char** argv) {
   using namespace upwell;

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <bit>
 #include <cstring>
 
 #include "base/check.h"
@@ -32,10 +31,10 @@ namespace {
 
 constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 // Records are sent this many bytes at a time: a system call for each would cost more than AES.
-constexpr std::size_t kBatchBytes = 64 * kKiB;
-// A full socket leaves a batch waiting here, so a larger one is at most a quarter of what is to go.
-constexpr std::size_t kLargestBatchBytes = 256 * kKiB;
-// A node takes this only for large messages: it has thousands of writers that wait with a full one.
+// A full socket leaves a batch waiting here.
+constexpr std::size_t kBatchBytes = 256 * kKiB;
+// More saves nothing, since OpenSSL moves all that it has read ahead before each record. A node
+// does without: it has thousands of writers that would wait with a full one.
 constexpr std::size_t kReceiveBufferBytes = 64 * kKiB;
 
 // Passes from one connection to the next, and so stays in the processor's cache.
@@ -77,9 +76,6 @@ class TlsStream final : public ByteStream {
     const OpenSslUse use;
     UPWELL_LET(ready, Handshake());
     if (!ready) return 0;
-    if (SSL_is_server(ssl()) != 0) {
-      SSL_set_default_read_buffer_len(ssl(), buffer.size() > kBatchBytes ? kReceiveBufferBytes : 0);
-    }
     std::size_t got = 0;
     ERR_clear_error();
     UPWELL_TRY(Explain(SSL_read_ex(ssl(), buffer.data(), buffer.size(), &got)));
@@ -93,9 +89,7 @@ class TlsStream final : public ByteStream {
     if (!ready) return 0;
     std::size_t offered = 0;
     for (const iovec& part : parts) offered += part.iov_len;
-    const std::size_t batch_bytes =
-        std::clamp(std::bit_floor(offered / 4), kBatchBytes, kLargestBatchBytes);
-    if (sealed_bytes_ == 0) UPWELL_TRY(SealBatch(parts, std::min(offered, batch_bytes)));
+    if (sealed_bytes_ == 0) UPWELL_TRY(SealBatch(parts, std::min(offered, kBatchBytes)));
     UPWELL_TRY(Drain());
     return outgoing_.empty() ? std::exchange(sealed_bytes_, 0) : 0;
   }

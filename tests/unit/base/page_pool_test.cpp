@@ -87,6 +87,17 @@ TEST_F(PagePoolTest, KeepsBoundedSparesOnceItsBuffersAreBack) {
   EXPECT_LT(ResidentBytes(), 8 * kMiB);
 }
 
+TEST_F(PagePoolTest, GivesUpAddressesThatItNoLongerUses) {
+  auto buffer = Take(100 * kMiB);
+  std::byte* const middle = &buffer->bytes()[50 * kMiB];
+  buffer.reset();
+  pool.LimitGrowth(-kGiB);
+  pool.Trim();
+  unsigned char resident = 0;
+  EXPECT_EQ(mincore(middle, kPage, &resident), -1);
+  buffer = Take(100 * kMiB);
+}
+
 TEST_F(PagePoolTest, AFullCacheOfUnevenBuffersStaysWithinItsLimitAndMostlyReusesPages) {
   constexpr std::int64_t kCacheBytes = 64 * kMiB;
   constexpr std::int64_t kRoomBytes = 8 * kMiB;
@@ -143,6 +154,15 @@ TEST_F(PagePoolTest, ThreadsNeverShareOrLoseAPageWhileOthersAreReturned) {
         pool.ReturnRefilled();
       }
     });
+  }
+}
+
+TEST(TryAllocate, StartsOnAPageWhenAskedWhateverTheSize) {
+  for (const std::size_t size : {0L, 1L, 5'000L, 20'000L, 3 * kMiB, 129 * kMiB}) {
+    const auto buffer = TryAllocate(size, BufferStart::kOnPage);
+    ASSERT_NE(buffer, nullptr);
+    EXPECT_EQ(reinterpret_cast<std::uintptr_t>(buffer.get()) % kPage, 0) << size;
+    EXPECT_NE(TryAllocate(size), nullptr);
   }
 }
 
