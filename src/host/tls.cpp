@@ -7,10 +7,10 @@
 #include <atomic>
 #include <cstring>
 
+#include "base/bytes.h"
 #include "base/check.h"
 #include "base/crypto.h"
 #include "base/openssl_use.h"
-#include "base/per_thread.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "host/openssl.h"
@@ -37,8 +37,33 @@ constexpr std::size_t kBatchBytes = 256 * kKiB;
 // does without: it has thousands of writers that would wait with a full one.
 constexpr std::size_t kReceiveBufferBytes = 64 * kKiB;
 
-// Passes from one connection to the next, and so stays in the processor's cache.
-std::string& SpareOutgoing() { return PerThread<std::string, TlsContext>(); }
+// Ciphertext that has yet to leave. It holds no memory while it is empty, so one buffer passes from
+// connection to connection and from thread to thread, and stays in the processor's cache.
+class Unsent {
+ public:
+  bool empty() const { return sent_bytes_ == filled_bytes_; }
+  iovec rest() const { return {room_.mutable_data() + sent_bytes_, filled_bytes_ - sent_bytes_}; }
+
+  void Reserve(std::size_t more_bytes) {
+    if (filled_bytes_ + more_bytes <= room_.size()) return;
+    const Bytes old = std::exchange(room_, Bytes::Allocate(filled_bytes_ + more_bytes));
+    std::copy_n(old.data(), filled_bytes_, room_.mutable_data());
+  }
+  void Append(std::string_view bytes) {
+    Reserve(bytes.size());
+    std::ranges::copy(std::as_bytes(std::span(bytes)), room_.mutable_data() + filled_bytes_);
+    filled_bytes_ += bytes.size();
+  }
+  void NoteSent(std::size_t bytes) {
+    sent_bytes_ += bytes;
+    if (empty()) *this = {};
+  }
+
+ private:
+  Bytes room_;
+  std::size_t filled_bytes_ = 0;
+  std::size_t sent_bytes_ = 0;
+};
 
 class TlsStream final : public ByteStream {
  public:
@@ -65,7 +90,8 @@ class TlsStream final : public ByteStream {
     if (const int reason = ERR_GET_REASON(ERR_peek_error());
         !refusal_.empty() &&
         (reason == SSL_R_WRONG_VERSION_NUMBER || reason == SSL_R_HTTP_REQUEST)) {
-      outgoing_ = refusal_;
+      outgoing_ = {};
+      outgoing_.Append(refusal_);
     }
     UPWELL_TRY(Drain());
     UPWELL_TRY(Explain(outcome));
@@ -114,7 +140,7 @@ class TlsStream final : public ByteStream {
   }
 
   static int WriteCiphertext(BIO* transport, const char* data, std::size_t size, std::size_t* put) {
-    static_cast<TlsStream*>(BIO_get_data(transport))->outgoing_.append(data, size);
+    static_cast<TlsStream*>(BIO_get_data(transport))->outgoing_.Append({data, size});
     *put = size;
     return 1;
   }
@@ -122,8 +148,7 @@ class TlsStream final : public ByteStream {
  private:
   // Small parts share a record. Large ones are sealed where they lie.
   Status SealBatch(std::span<const iovec> parts, std::size_t total) {
-    if (outgoing_.empty()) outgoing_.swap(SpareOutgoing());
-    outgoing_.reserve(total + total / 64 + 64);
+    outgoing_.Reserve(total + (total / 64) + 64);
 
     std::array<char, kRecordBytes> record;
     std::size_t gathered = 0;
@@ -153,15 +178,9 @@ class TlsStream final : public ByteStream {
 
   Status Drain() {
     if (outgoing_.empty()) return {};
-    const iovec rest{outgoing_.data() + drained_bytes_, outgoing_.size() - drained_bytes_};
+    const iovec rest = outgoing_.rest();
     UPWELL_LET(put, plain_->Write({&rest, 1}));
-    drained_bytes_ += put;
-    if (drained_bytes_ == outgoing_.size()) {
-      outgoing_.clear();
-      if (outgoing_.capacity() > SpareOutgoing().capacity()) outgoing_.swap(SpareOutgoing());
-      outgoing_.shrink_to_fit();
-      drained_bytes_ = 0;
-    }
+    outgoing_.NoteSent(put);
     return {};
   }
 
@@ -179,8 +198,7 @@ class TlsStream final : public ByteStream {
   std::unique_ptr<ByteStream> plain_;
   std::string_view refusal_;
   Status transport_failure_;
-  std::string outgoing_;
-  std::size_t drained_bytes_ = 0;
+  Unsent outgoing_;
   std::size_t sealed_bytes_ = 0;  // The plain bytes that `outgoing_` stands for.
   Owned<SSL, FreeInOpenSsl<SSL, SSL_free>> ssl_;
 };
