@@ -4,7 +4,7 @@
 
 In `forecast` at `real`, page faults and returning pages took 11% of the nodes' processor time: 83,000 faults a second, at about 3 µs each.
 Every image that was loaded went into fresh pages, although another had just been evicted to make room for it. With fields of 17 MiB, writes spent 31% so.
-Filling a page takes about 0.5 µs, and the limit is no faults at all once the cache is full.
+The limit is no faults at all once the cache is full.
 
 There were three causes.
 
@@ -31,7 +31,9 @@ allowance leave, and cost no images. When a buffer needs fresh pages beyond that
 Huge pages bring two troubles. The first use of one makes all of it resident, so the pool counts the rest as spare. And the kernel's `khugepaged` slowly fills returned holes in again,
 which the pool cannot see, so a node that is over its bound returns a few holes anew before it evicts.
 
-Images were already trimmed to the page by hand, with `malloc_usable_size`. That is gone.
+It replaces two things: trimming images to the page by hand, and the client's own lists of spare buffers. Those took no lock, because a client may fork at any time.
+The pool takes its lock around a fork instead. A first draft could have deadlocked there, since threads free buffers while they hold locks that another fork handler waits for.
+So the pool's handler is registered first, and runs last. Direct reads and late cells keep their own few huge pages, which must stay contiguous and warm.
 
 ## Results
 
