@@ -47,3 +47,15 @@ Eight nodes of 512 MiB served 192 jobs for 45 s on six cores, with files in memo
 In the profile, faults and returns fell from 11% of the nodes' time to 1%. The peak is higher because spares use the room that is there, and the bound is 64.
 
 A first run of 21 s still showed 4% in faults, and misfits were suspected. But the caches were then still filling for the first time.
+
+Three more seeds are in [the entry on the wire's cost](wire-cost.md#what-each-change-gains-in-the-main-job). There the nodes took 1.92, 1.74 and 1.82 times as long as the clients before, and 1.63, 1.61 and 1.76 times with the pool.
+
+For writes, three nodes of 1 GiB took fields of 17 MiB with three copies, on six cores that their clients shared, and with files in memory. Two runs of 12 s each, in turn:
+
+| | GB/s | Nodes, ns a byte | Deciding threads | Faults for each page written | The nodes' peaks together, GB |
+| --- | --- | --- | --- | --- | --- |
+| The start | 0.19, 0.24 | 19.7, 16.5 | 2.8, 2.4 | 5.1, 5.0 | 1.85, 1.92 |
+| OpenSSL 3.5 | 0.25, 0.24 | 13.5, 16.9 | 1.9, 2.5 | 4.8, 4.8 | 1.83, 1.84 |
+| That, and the pool | 0.32, 0.29 | 10.6, 12.1 | 1.1, 1.2 | 0.008, 0.009 | 2.18, 2.15 |
+
+All these runs allowed as many spares as there were buffers in use. The limit is now a quarter of that, or 64 MiB. Neither that nor the clients' use of the pool has been timed.
