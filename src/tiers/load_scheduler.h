@@ -27,10 +27,11 @@ namespace upwell {
 // that many nodes share.
 class LoadScheduler {
  public:
-  // A disk is quicker than the threads that read it, so a window could only slow a lone user.
-  enum class Holds : std::uint8_t { kEveryone, kRivals };
+  // A disk is so quick that the node's own threads often make it seem far slower. So its window is
+  // never shut for a trial.
+  enum class Store : std::uint8_t { kDistant, kDisk };
 
-  explicit LoadScheduler(Holds holds = Holds::kEveryone);
+  explicit LoadScheduler(Store store = Store::kDistant);
 
   // What a load counts for in the window.
   static std::int64_t CostOf(std::int64_t bytes);
@@ -55,6 +56,14 @@ class LoadScheduler {
   Task<Result<Bytes>> Hedge(std::int64_t bytes, std::function<Task<Result<Bytes>>()> request);
 
   Outlook outlook(Rank rank) const;
+  // What tells a store that is busy from one that is slow or stuck.
+  struct Progress {
+    Duration loading_for{};  // Without a break. Zero if it is idle, or has stopped answering.
+    Duration load_time{};    // Of one load, once it has its turn.
+  };
+  Progress progress() const;
+  // Whether it has been silent for far longer than a load takes.
+  bool stalls() const;
   // A request that takes this long may hang.
   Duration patience() const;
   // Whether requests have long gone unanswered, as on a hard mount, which never reports an error.
@@ -98,13 +107,14 @@ class LoadScheduler {
   void CountRequests(int change);
   Task<> MeasureLag();
 
-  const Holds holds_;
+  const Store store_;
   Semaphore window_;
   Semaphore begun_{0, Semaphore::Beside::kSameUser};
   std::map<std::pair<std::uint64_t, Stage>, Semaphore> lanes_;
   std::optional<ArrayId> last_array_;  // That was given a turn in the window, and when.
   MonotonicTime last_array_at_{};
   std::int64_t turns_ = 0;
+  MonotonicTime last_idle_{};  // When a turn last found the window empty.
   std::array<std::int64_t, kRanks> last_turn_{};
   std::optional<std::uint64_t> last_user_;
   std::int64_t rivals_until_turn_ = 0;

@@ -34,6 +34,7 @@ class TierManager {
   ArchiveIndex& index() { return index_; }
   // Take a turn in it before a `Load` or `FetchAhead` that needs the archive.
   LoadScheduler& archive_scheduler() { return archive_.scheduler(); }
+  // And in this before one that needs the disk, while holding no memory.
   LoadScheduler& disk_scheduler() { return disk_scheduler_; }
   // Each attached array has its own, so that a slow or stalled source holds up no other.
   LoadScheduler& SourceScheduler(ArrayId array);
@@ -95,7 +96,7 @@ class TierManager {
 
   Runtime& runtime_;
   ScheduledArchive& archive_;
-  LoadScheduler disk_scheduler_{LoadScheduler::Holds::kRivals};
+  LoadScheduler disk_scheduler_{LoadScheduler::Store::kDisk};
   std::map<std::uint64_t, LoadScheduler> source_schedulers_;
   MergedReads merged_reads_;
   Policy policy_;

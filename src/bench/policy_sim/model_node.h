@@ -48,7 +48,7 @@ class ModelNode {
   std::shared_ptr<const Layout> layout_;
   PerCache<std::int64_t> capacity_chunks_;
   LoadScheduler scheduler_;
-  LoadScheduler disk_scheduler_;
+  LoadScheduler disk_scheduler_{LoadScheduler::Store::kDisk};
   Policy policy_;
   Prefetcher prefetcher_;
   std::optional<S3Fifo> s3_fifo_;

@@ -65,6 +65,7 @@ struct SliceQueue {
     enum class Fate : std::uint8_t { kAlreadyThere, kAwaited, kUnused };
     std::shared_ptr<Slice> slice;
     Fate fate = Fate::kUnused;
+    std::optional<std::pair<Tier, Duration>> wait = {};  // If its read found it still on its way.
   };
 
   // Starts over in a forked child, where no fetch will end .

@@ -18,6 +18,12 @@ void Guesses::NoteRead(NodeId node, std::int64_t bytes, bool already_there) {
   use.set_already_there(use.already_there() + (already_there ? 1 : 0));
 }
 
+void Guesses::NoteWait(NodeId node, Tier tier, Duration waited) {
+  pb::GuessUse::Wait& wait = *untold_[node].add_waits();
+  wait.set_tier(Raw(tier));
+  wait.set_waited_ns(waited.count());
+}
+
 pb::GuessUse Guesses::TakeUse(NodeId node) { return std::exchange(untold_[node], {}); }
 
 void Guesses::Report(NodeId node) {

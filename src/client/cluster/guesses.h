@@ -7,6 +7,7 @@
 #include "base/scope.h"
 #include "base/semaphore.h"
 #include "client/cluster/cluster_view.h"
+#include "forecast/tier.h"
 #include "rpc/caller.h"
 #include "wire/messages.pb.h"
 
@@ -31,6 +32,8 @@ class Guesses {
 
   // Counts a read that used this many of the node's bytes.
   void NoteRead(NodeId node, std::int64_t bytes, bool already_there);
+  // That read had to wait for its guess, and for this node longest.
+  void NoteWait(NodeId node, Tier tier, Duration waited);
   // Gives what the node has yet to hear of those, for the next guess to carry.
   pb::GuessUse TakeUse(NodeId node);
   // Tells the node now, since no further guess may follow.

@@ -163,8 +163,7 @@ void Holders::NoteAdvice(const Layout& layout, const ChunkKey& chunk, const pb::
   });
 }
 
-bool Holders::NoteAnswer(NodeId id, double shed, Duration waited, bool from_archive,
-                         MonotonicTime now) {
+bool Holders::NoteAnswer(NodeId id, double shed, Duration waited, bool loaded, MonotonicTime now) {
   const bool timely = waited < Patience();
   state_.With([&](State& state) {
     // One slow node must not pass for the usual.
@@ -172,13 +171,29 @@ bool Holders::NoteAnswer(NodeId id, double shed, Duration waited, bool from_arch
     state.answers = std::min(state.answers + 1, kWaitMemory);
     state.usual_wait += (std::min(waited, most) - state.usual_wait) / state.answers;
     Node& node = state.nodes[id];
-    node.late = !timely && !from_archive && node.answered != MonotonicTime::min();
+    node.late = !timely && !loaded && node.answered != MonotonicTime::min();
     node.answered = now;
     if (state.ShedBy(id, now) >= 1) return;
     node.shed = shed;
     node.shed_until = now + kAdviceLasts;
   });
   return timely;
+}
+
+void Holders::NoteLoading(NodeId id, bool loading, MonotonicTime until) {
+  state_.With([&](State& state) {
+    Node& node = state.nodes[id];
+    std::tie(node.loading, node.loading_known_until) = std::pair(loading, until);
+  });
+}
+
+std::optional<bool> Holders::IsLoading(NodeId id, MonotonicTime now) const {
+  return state_.With([&](const State& state) {
+    const auto known = state.nodes.find(id);
+    return known != state.nodes.end() && now < known->second.loading_known_until
+               ? std::optional(known->second.loading)
+               : std::nullopt;
+  });
 }
 
 bool Holders::WasLate(NodeId id, MonotonicTime now) const {

@@ -37,8 +37,13 @@ class Holders {
   bool has_advice() const { return has_advice_; }
   void NoteAdvice(const Layout& layout, const ChunkKey& chunk, const pb::Spread& advice,
                   ReaderId reader, MonotonicTime now);
-  // Gives whether it came in time. A wait for the archive is not its node's lateness.
-  bool NoteAnswer(NodeId node, double shed, Duration waited, bool from_archive, MonotonicTime now);
+  // Gives whether it came in time. A wait for a load is not its node's lateness, since another
+  // holder would have to load the same.
+  bool NoteAnswer(NodeId node, double shed, Duration waited, bool loaded, MonotonicTime now);
+  // What the node has said of a late request: whether it is busy with loads that are getting on.
+  // That is taken to hold of all requests until then.
+  void NoteLoading(NodeId node, bool loading, MonotonicTime until);
+  std::optional<bool> IsLoading(NodeId node, MonotonicTime now) const;
   // Whether the node's last answer was late, which the next request tells it.
   bool WasLate(NodeId node, MonotonicTime now) const;
 
@@ -65,6 +70,8 @@ class Holders {
     MonotonicTime shed_until = MonotonicTime::min();
     MonotonicTime answered = MonotonicTime::min();
     bool late = false;
+    bool loading = false;
+    MonotonicTime loading_known_until = MonotonicTime::min();
     Duration penalty{};
     MonotonicTime overtaken = MonotonicTime::min();
   };

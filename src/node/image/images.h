@@ -46,10 +46,16 @@ class Images {
     std::int64_t bytes = 0;
     LoadScheduler* scheduler = nullptr;       // The archive's or the source's, if there are bytes.
     std::optional<ArchivedImage> image = {};  // If they are the archive's.
+    bool on_disk = false;                     // There are none, since the disk has a copy.
   };
   Task<Result<Remote>> FindRemote(LayoutPtr layout, ChunkKey chunk, Moment moment);
   // Whether that is nothing, for the newest image.
   Task<bool> IsNear(LayoutPtr layout, ChunkKey chunk);
+  // Whether a `Load` would share one that has been asked for already.
+  bool IsLoading(const Layout& layout, const ChunkKey& chunk, Version at) const;
+  // The turn that a `Load` needs at the disk, if it needs one.
+  Task<Semaphore::Permit> AwaitDisk(LayoutPtr layout, ChunkKey chunk, Moment moment,
+                                    MonotonicTime due = MonotonicTime::min());
 
   // Caches an image that was the chunk's newest at `at`, if no commit since can have been missed.
   void Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at, bool prefetched);
@@ -83,10 +89,12 @@ class Images {
   // What a load holds while it runs.
   struct Room {
     std::optional<Semaphore::Permit> archive_turn;
+    Semaphore::Permit disk_turn;
     Semaphore::Permit memory;
   };
 
   const Image* IfAt(ShardId shard, const ChunkKey& chunk, const Image* image, Version at) const;
+  Version SameSince(ShardId shard, const ChunkKey& chunk, Version at) const;
   Task<Result<Loaded>> LoadShared(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use,
                                   Room room);
   Task<Room> AwaitRoom(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use, Room room);

@@ -61,8 +61,13 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
 }  // namespace
 
 CatalogService::CatalogService(const LogView& log, const NodeOptions& options, Runtime& runtime,
-                               Barriers& barriers, Freshness& freshness)
-    : log_(log), options_(options), runtime_(runtime), barriers_(barriers), freshness_(freshness) {}
+                               Barriers& barriers, Freshness& freshness, const LoadScheduler& disk)
+    : log_(log),
+      options_(options),
+      runtime_(runtime),
+      barriers_(barriers),
+      freshness_(freshness),
+      disk_(disk) {}
 
 void CatalogService::OnRecord() {
   listed_.Expire(Now());
@@ -81,6 +86,9 @@ Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
   Answer<pb::MapResponse> answer;
   answer.message.set_position(Raw(state.version));
   answer.message.set_barrier_wait_ns(barriers_.LatestWait().count());
+  const LoadScheduler::Progress disk = disk_.progress();
+  answer.message.set_loading_for_ns(disk.loading_for.count());
+  answer.message.set_load_time_ns(disk.load_time.count());
   if (state.map_version > Version{request.known_version()}) {
     EncodeMap(state, *answer.message.mutable_map());
   } else if (!barriers_.ReachesLog()) {

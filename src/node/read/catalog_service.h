@@ -10,6 +10,7 @@
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "runtime/runtime.h"
+#include "tiers/load_scheduler.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -17,7 +18,7 @@ namespace upwell {
 class CatalogService {
  public:
   CatalogService(const LogView& log, const NodeOptions& options, Runtime& runtime,
-                 Barriers& barriers, Freshness& freshness);
+                 Barriers& barriers, Freshness& freshness, const LoadScheduler& disk);
 
   void OnRecord();
 
@@ -41,6 +42,7 @@ class CatalogService {
   Runtime& runtime_;
   Barriers& barriers_;
   Freshness& freshness_;
+  const LoadScheduler& disk_;
   Semaphore large_listings_{kLargeListingsAtOnce};
   ListedCatalogs listed_;
   std::shared_ptr<const Catalog> seen_;

@@ -143,7 +143,9 @@ Answered<CopyImageMethod> Copier::Copy(const pb::CopyImageRequest& request, cons
                           images_.Peek(*array->layout, chunk, moment.at) == nullptr &&
                           !co_await images_.IsNear(array->layout, chunk));
   if (answer.message.cold()) co_return answer;
+  Semaphore::Permit turn = co_await images_.AwaitDisk(array->layout, chunk, moment);
   UPWELL_CO_LET(loaded, co_await service_.Load(array->layout, chunk, moment));
+  turn = {};
   answer.keep = std::make_shared<Semaphore::Permit>(
       co_await tiers_.memory().Reserve(MemoryUse::kPeers, array->layout->chunk_bytes()));
   answer.message.set_version(Raw(loaded.image.version));

@@ -2,6 +2,7 @@
 // cells that are yet to be written, and counts what was of use.
 #pragma once
 
+#include "base/histogram.h"
 #include "node/read/image_service.h"
 #include "node/read/read_plan.h"
 #include "node/replica/notary.h"
@@ -47,7 +48,8 @@ class GuessService {
   std::int64_t& unused_bytes_;
   std::int64_t& already_there_;
   std::int64_t& reads_;
-  std::int64_t& reads_ready_;
+  std::array<std::int64_t*, 3> reads_by_tier_;
+  Histogram waits_;
 };
 
 }  // namespace upwell

@@ -14,7 +14,10 @@ namespace upwell {
 // What memory has for that cut of the plan, or null. Reductions and points take whole images.
 const Image* PeekCut(const Images& images, const ReadPlan& plan, const Cut& cut);
 
-// A read that needs the archive is cold. It first waits for its turn, holding nothing, and then
+// A read that needs the disk waits for its turn there, or for the loads that it shares, before it
+// takes any memory. So however many are late, they evict nothing.
+//
+// A read that needs the archive is cold. It too first waits for its turn, holding nothing, and then
 // takes its memory from a share that only cold reads use. Each user has only a few begun at once,
 // so what is begun ends soon. One that could no longer end in time is not begun: otherwise a long
 // queue would spend the whole archive on answers that come too late.
@@ -28,6 +31,8 @@ class ReadAdmission {
     bool IsCold(std::size_t chunk) const {
       return !archive_bytes_.empty() && archive_bytes_[chunk] > 0;
     }
+    // Whether the read has waited for the disk, though its images may be in memory by now.
+    bool needed_disk() const { return !on_disk_.empty(); }
 
    private:
     friend class ReadAdmission;
@@ -38,8 +43,8 @@ class ReadAdmission {
     std::vector<std::int64_t> archive_bytes_;  // For each chunk. Empty unless the read is cold.
     std::int64_t bytes_left_ = 0;
     std::int64_t chunk_bytes_ = 0;
-    std::int64_t missing_chunks_ = 0;  // From memory, when it was admitted.
-    Semaphore::Permit turn_;           // At the archive if it is cold, and otherwise at the disk.
+    std::vector<ChunkKey> on_disk_;  // And not in memory, when it came.
+    Semaphore::Permit turn_;         // At the archive if it is cold, and otherwise at the disk.
     Semaphore::Permit memory_;
   };
 
@@ -60,7 +65,7 @@ class ReadAdmission {
 
  private:
   Task<> FindCold(const ReadPlan& plan, Ticket& ticket);
-  Task<bool> BeginWarm(std::int64_t answer_bytes, Ticket& ticket);
+  Task<> BeginWarm(const ReadPlan& plan, std::int64_t answer_bytes, Ticket& ticket);
   Task<bool> BeginCold(ArrayId array, std::int64_t answer_bytes, Ticket& ticket);
 
   TierManager& tiers_;

@@ -24,7 +24,7 @@ struct Store {
   int loads_at_rest = 0;   // That each node makes before the jobs begin.
   int slices = 8;          // With one, it serves loads one after another.
   int chunks_per_read = 4;
-  LoadScheduler::Holds holds = LoadScheduler::Holds::kEveryone;
+  LoadScheduler::Store kind = LoadScheduler::Store::kDistant;
 };
 
 // Each of its threads reads random chunks.
@@ -52,7 +52,7 @@ class Sharing : public testing::TestWithParam<int> {
   Task<std::vector<Served>> Run(std::vector<Job> jobs) {
     constexpr Duration kTimed = 30s;
     std::deque<LoadScheduler> nodes;
-    for (std::size_t i = 0; i < store_.nodes; ++i) nodes.emplace_back(store_.holds);
+    for (std::size_t i = 0; i < store_.nodes; ++i) nodes.emplace_back(store_.kind);
     booked_until_ = began_ = Now();
     std::vector<Served> served(jobs.size());
     Scope readers;
@@ -171,7 +171,7 @@ TEST_P(Sharing, UsersShareADiskEvenlyAndKeepItBusy) {
                    .loads_at_rest = 40,
                    .slices = 1,
                    .chunks_per_read = 1,
-                   .holds = LoadScheduler::Holds::kRivals};
+                   .kind = LoadScheduler::Store::kDisk};
   const auto served = Serve(disk, {{64}, {1}});
   EXPECT_GT(served[1].share, 0.75 * served[0].share);
   EXPECT_GT(served[0].share + served[1].share, 0.99);
