@@ -152,8 +152,10 @@ MonotonicTime ReaderStream::RequestLoads(Loads& loads, MonotonicTime now) {
     const Claim& claim = claims_[requested_.disk];
     if (ReadsUntil(claim) > reach_.fetch || !is_time(claim, reach_.archive_lead)) break;
     if (claim.chunk->cached()) continue;
-    const bool near = ReadsUntil(claim) <= reach_.load && requested_.disk < for_memory;
-    if (!(near && want(claim, Tier::kMemory)) && !want(claim, Tier::kDisk)) break;
+    const bool near =
+        (ReadsUntil(claim) <= reach_.load || reach_.past_disk) && requested_.disk < for_memory;
+    if (near && want(claim, Tier::kMemory)) continue;
+    if (reach_.past_disk || !want(claim, Tier::kDisk)) break;
   }
   return wake;
 }

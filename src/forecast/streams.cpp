@@ -196,6 +196,7 @@ Reach Streams::ReachOf(const ReaderStream& stream) {
   // It always claims as far as its reader takes for granted, so that its guesses are scored.
   reach.claim = std::min(std::max(reads(kLoadChance / 2), evidence + 2), reach.claim);
   reach.even = reads(0.5);
+  reach.past_disk = !PaysToCopy(disk, archive);
   reach.load = reads(LeastChance(disk));
   reach.fetch = reads(loads_.overdrawn() ? kSureChance : LeastChance(archive));
   // A few long sweeps fill the store by themselves, and to hold them back would only empty it.

@@ -17,6 +17,9 @@ constexpr std::size_t kMaxTallies = 8192;
 // Holders are picked by hashing, so some node gets several tiles. Each must be a small part of the
 // mean.
 constexpr double kPartsOfMean = 1.25;
+// Each holder needs all of the tile's chunks in use. Where those would displace others, a tile is spread
+// only once it has this many times the mean. A node that is behind still sheds whole steps.
+constexpr double kMeansWorthMemory = 1.5;
 // A step's tallies start from nothing, and its crowd is gone before any node has shed much.
 constexpr double kPartsInCrowd = 5;
 constexpr double kCrowdedMeans = 2;
@@ -82,6 +85,8 @@ LoadMeter::Spread LoadMeter::Note(const Layout& layout, ChunkKey chunk, ReaderId
   const std::uint32_t holders = std::clamp(chosen.width, 1U, nodes_);
   const std::uint32_t readers = Count(tile, reader, load, holders);
   if (readers < least_readers_ && !advice.crowded) return {};
+  if (memory_is_short_ && !advice.crowded && tile.load < kMeansWorthMemory * mean)
+    return {.width = shed_ > 0 ? 1U : 0U};
   // A step's copies serve only one crowd, so there the last halving of the skew is not worth them.
   const double most = advice.crowded ? (nodes_ + 1) / 2 : nodes_;
   const double needed =

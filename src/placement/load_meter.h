@@ -33,6 +33,8 @@ class LoadMeter {
 
   double Load(MonotonicTime now) { return load_ / WeightAt(now); }
   void NoteMean(double mean, std::uint32_t nodes, MonotonicTime now);
+  // Whether copies of chunks would displace others, here and so probably on the other nodes.
+  void NoteMemory(bool is_short) { memory_is_short_ = is_short; }
   // The part of its spread readers that should move on to their next holder.
   double shed() const { return shed_; }
 
@@ -56,6 +58,7 @@ class LoadMeter {
   double load_ = 0;
   double mean_ = 0;
   double shed_ = 0;
+  bool memory_is_short_ = false;
   int late_ = 0;  // These two since the last mean.
   int timely_ = 0;
   absl::flat_hash_map<ChunkKey, Tally> tiles_;

@@ -122,6 +122,7 @@ class LoadScheduler {
   std::array<Latency, 64> latencies_{};  // By the logarithm of the size.
   double usual_s_ = 0;                   // Whatever the size.
   double noise_share_ = 0;               // Of that.
+  double unqueued_s_ = 0;                // Of the last request.
   double usual_cost_ = 1;                // Of a turn.
   double mean_delay_ = 1;                // A multiple of the unqueued time.
   double calm_delay_ = 1;                // The mean delay that counts as no queue.

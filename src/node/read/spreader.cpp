@@ -16,6 +16,7 @@ void Spreader::Advise(const pb::ReadRequest& request, const ReadPlan& plan,
                       pb::ReadResponse& response) {
   if (!options_.helper_nodes) return;
   meter_.NoteWait(request.was_late());
+  meter_.NoteMemory(memory_.is_short());
   const Layout& layout = *plan.layout;
   absl::btree_map<ShardId, std::pair<ChunkKey, std::int64_t>> wanted;
   for (const Cut& cut : plan.selected.cuts) {

@@ -10,8 +10,8 @@ Status IoError() { return Error(Code::kIoError, "simulated input/output error");
 }  // namespace
 
 template <typename Effect>
-auto SimDisk::Attempt(const double& error_chance, Effect effect) {
-  return operations_.Do(world_.dice().Between(conditions.latency),
+auto SimDisk::Attempt(const double& error_chance, Effect effect, Duration queued) {
+  return operations_.Do(queued + world_.dice().Between(conditions.latency),
                         [this, &error_chance, effect]() -> std::invoke_result_t<Effect> {
                           if (!world_.dice().Chance(error_chance)) return effect();
                           if (&error_chance == &conditions.write_error_chance) ++failed_changes;
@@ -27,11 +27,13 @@ class SimDisk::OpenFile final : public File {
   Task<Result<Bytes>> Read(std::int64_t offset, std::int64_t size) override {
     CheckAligned(offset);
     CheckAligned(size);
+    const Duration now = disk_.world_.now();
+    disk_.reading_until_ = std::max(disk_.reading_until_, now) + disk_.conditions.read_time;
     return disk_.Attempt(disk_.conditions.read_error_chance,
                          [image = image_, offset, size]() -> Result<Bytes> {
                            if (image->HasBadPage(offset, size)) return IoError();
                            return image->Read(offset, size);
-                         });
+                         }, disk_.reading_until_ - now);
   }
 
   Task<Status> Write(std::int64_t offset, Bytes data) override {

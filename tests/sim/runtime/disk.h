@@ -18,6 +18,7 @@ class SimDisk final : public Disk {
   struct Conditions {
     DurationRange latency{20us, 300us};
     Duration sync_delay{};  // On top, as when its queue of writes is long.
+    Duration read_time{};   // On top. Reads take it one after another.
     std::int64_t capacity_bytes = INT64_MAX;
     bool is_quota = false;  // Then `FreeBytes` does not show that limit.
     double read_error_chance = 0;
@@ -36,6 +37,8 @@ class SimDisk final : public Disk {
     if (conditions.capacity_bytes == INT64_MAX || conditions.is_quota) co_return std::nullopt;
     co_return std::max<std::int64_t>(conditions.capacity_bytes - used_bytes(), 0);
   }
+
+  void PauseReads(Duration time) { reading_until_ = world_.now() + time; }
 
   // Call one of these when its user has ended. Operations under way happen at once or never.
   void AfterKill() { operations_.Interrupt(); }
@@ -61,11 +64,12 @@ class SimDisk final : public Disk {
 
   // Runs `effect` after the latency, or fails by chance.
   template <typename Effect>
-  auto Attempt(const double& error_chance, Effect effect);
+  auto Attempt(const double& error_chance, Effect effect, Duration queued = {});
 
   World& world_;
   std::map<std::string, std::shared_ptr<FileImage>> files_;
   bool was_restored_ = false;
+  Duration reading_until_{};
   Operations operations_;
 };
 
