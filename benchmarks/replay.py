@@ -23,7 +23,12 @@ from driver.clients import Plan, Steps, serve
 from driver.figures import report, whole_steps
 from driver.store import Store
 from driver.upwell_store import Upwell, UpwellAttached, UpwellOverTls
-from driver.upwell_troubled import UpwellInUse, UpwellOnSlowEtcd
+from driver.upwell_troubled import (
+    UpwellInUse,
+    UpwellOnBusyDisk,
+    UpwellOnPausedDisk,
+    UpwellOnSlowEtcd,
+)
 from support.archive import Archive
 from support.command import Json
 from support.values import LAND
@@ -37,7 +42,9 @@ STORES: dict[str, type[Store]] = {
     "tiledb": peers.TileDB,
     "upwell": Upwell,
     "upwell-attached": UpwellAttached,
+    "upwell-busy-disk": UpwellOnBusyDisk,
     "upwell-in-use": UpwellInUse,
+    "upwell-paused-disk": UpwellOnPausedDisk,
     "upwell-slow-etcd": UpwellOnSlowEtcd,
     "upwell-tls": UpwellOverTls,
     "zarr": peers.Zarr,
@@ -104,6 +111,7 @@ def replay(
     for pipe in pipes:
         pipe.send(origin)
     time.sleep(origin + warmup_s - time.monotonic())
+    store.end_warm_up()
     idle_s, warm = idle_core_seconds(), {"archive": archive.counters(), "store": store.stats()}
     calls = [call for pipe in pipes for call in pipe.recv()]
     idle_cores = (idle_core_seconds() - idle_s) / (time.monotonic() - origin - warmup_s)

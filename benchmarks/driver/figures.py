@@ -7,6 +7,8 @@ from support.command import Json
 
 from driver.clients import Call
 
+WINDOW_S = 5  # Of each row of the timeline.
+
 
 def spread(seconds: list[float]) -> Json | None:
     if not seconds:
@@ -55,10 +57,12 @@ def whole_steps(calls: list[Call], writes: dict[int, int]) -> dict[int, tuple[fl
 
 def report(calls: list[Call], steps: dict[int, tuple[float, float]], warmup_s: float) -> Json:
     reads = [call for call in calls if call.step is None]
-    kinds = collections.defaultdict(list)
+    kinds, windows = collections.defaultdict(list), collections.defaultdict(list)
     answered: dict[int | None, float] = {}
     for call in reads:
         kinds[call.kind].append(call)
+        if call.begin >= warmup_s:
+            windows[int(call.begin // WINDOW_S) * WINDOW_S].append(call)
         answered[call.awaited] = max(answered.get(call.awaited, 0), call.end)
     timed = {step: span for step, span in steps.items() if span[0] >= warmup_s}
     errors = collections.Counter(call.error for call in calls if call.error)
@@ -67,6 +71,9 @@ def report(calls: list[Call], steps: dict[int, tuple[float, float]], warmup_s: f
         "failed_ops": errors.total(),
         "errors": dict(errors.most_common(5)),
         **read_figures(reads, warmup_s),
+        "stall_share_from": {
+            s: read_figures(windows[s], 0)["stall_share"] for s in sorted(windows)
+        },
         "steps_written": len(steps),
         "step_ms": spread([end - begin for begin, end in timed.values()]),
         "freshness_ms": spread([answered[s] - timed[s][0] for s in timed if s in answered]),

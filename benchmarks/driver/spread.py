@@ -31,13 +31,12 @@ from support.values import LAND, Box, count_wrong, values
 
 import upwell
 from driver.clients import Call, box_of
-from driver.figures import read_figures, report, whole_steps
+from driver.figures import report, whole_steps
 
 FORK = multiprocessing.get_context("fork")
 BARRIER_PORT = 7399
 LEAD_S = 1.5  # A job's process starts and connects this long before its first read.
 GRACE_S = 40  # How long after its planned end a run is stopped.
-WINDOW_S = 5  # Of each row of the timeline.
 
 
 class Run:
@@ -193,16 +192,10 @@ def add_up(run: Run, clients: list[Json]) -> None:
     lines = (line for path in run.args.calls for line in path.read_text().splitlines())
     calls, warmup_s = [Call(**json.loads(line)) for line in lines], run.header["warmup_ms"] / 1000
     planned = sum("await_step" not in op for client in clients for op in client["ops"])
-    steps, windows = whole_steps(calls, run.writes_of(clients)), collections.defaultdict(list)
-    for call in calls:
-        if call.step is None and call.begin >= warmup_s:
-            windows[int(call.begin // WINDOW_S) * WINDOW_S].append(call)
+    steps = whole_steps(calls, run.writes_of(clients))
     figures = {
         "stopped": len(calls) < planned,
         **report(calls, steps, warmup_s),
-        "stall_share_from": {
-            s: read_figures(windows[s], 0)["stall_share"] for s in sorted(windows)
-        },
         "step_ms_at": {begin: round(1000 * (end - begin)) for begin, end in sorted(steps.values())},
     }
     print(json.dumps(figures))

@@ -49,6 +49,9 @@ class Store:
         """For a client that says which boxes it will read, in order. All are preloaded."""
         raise NotImplementedError(f"{type(self).__name__} takes no declared reads")
 
+    def end_warm_up(self) -> None:
+        pass
+
     def stats(self) -> Json:
         return {}
 

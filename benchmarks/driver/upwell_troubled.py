@@ -2,10 +2,14 @@
 
 import os
 import shutil
+import subprocess
 import threading
+import time
+from pathlib import Path
 
 import numpy as np
 from support import command
+from support.command import Json
 from support.values import values
 
 from driver.upwell_store import UpwellOverTls
@@ -45,6 +49,43 @@ class UpwellInUse(UpwellOverTls):
     def close(self) -> None:
         ENDED.set()
         super().close()
+
+
+class UpwellOnBusyDisk(UpwellOverTls):
+    """From the end of the warm-up, all nodes share one disk of 400 MB/s."""
+
+    rate_bytes_per_s = 400_000_000
+
+    def control(self) -> "np.memmap[tuple[int, ...], np.dtype[np.int64]]":
+        """See slow_disk.c."""
+        return np.memmap(self.run / "disk", np.int64, "r+", shape=3)
+
+    def start(self, *flags: object) -> None:
+        source, library = Path(command.__file__).with_name("slow_disk.c"), self.run / "disk.so"
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", source, "-o", library], check=True)
+        np.zeros(3, np.int64).tofile(self.run / "disk")
+        os.environ.update(SLOW_DISK=str(self.run / "disk"), LD_PRELOAD=str(library))
+        super().start(*flags)
+        del os.environ["LD_PRELOAD"]
+
+    def end_warm_up(self) -> None:
+        self.control()[0] = self.rate_bytes_per_s
+
+    def stats(self) -> Json:
+        return {**super().stats(), "device_bytes": int(self.control()[2])}
+
+
+class UpwellOnPausedDisk(UpwellOnBusyDisk):
+    """The disk gives 800 MB/s. It stops for 2 s, 3 s after the warm-up."""
+
+    rate_bytes_per_s = 800_000_000
+
+    def end_warm_up(self) -> None:
+        super().end_warm_up()
+        threading.Timer(3, self.pause).start()
+
+    def pause(self) -> None:
+        self.control()[1] = time.monotonic_ns() + 2_000_000_000
 
 
 class UpwellOnSlowEtcd(UpwellOverTls):

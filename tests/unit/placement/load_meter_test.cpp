@@ -32,6 +32,13 @@ TEST_F(LoadMeterTest, APopularTileWidensThoughItsReadersAreAtDifferentSteps) {
   EXPECT_EQ(Play(101, 1, false, 0.35).width, 4);
 }
 
+TEST_F(LoadMeterTest, OnlyAVeryPopularTileIsWorthCopiesThatDisplaceOthers) {
+  EXPECT_EQ(Play(101, 1, false, 1).width, 2);
+  meter_.NoteMemory(true);
+  EXPECT_EQ(Play(101, 1, false, 1).width, 0);
+  EXPECT_EQ(Play(101, 1, false, 0.35).width, 4);
+}
+
 TEST_F(LoadMeterTest, AFewBusyReadersAreNotSpread) { EXPECT_EQ(Play(5, 1, true, 0).width, 0); }
 
 TEST_F(LoadMeterTest, ANodeLikeTheOthersKeepsItsReaders) {
