@@ -20,7 +20,7 @@ struct Reach {
   std::int64_t memory_bytes = INT64_MAX;
   std::int64_t total_bytes = INT64_MAX;
   int loads = Outlook().loads;  // That are under way at once.
-  bool past_disk = false;  // What comes from the archive goes into memory, or else waits.
+  bool past_disk = false;       // What comes from the archive goes into memory, or else waits.
   // How long before its read to start a load from each.
   Duration disk_lead{};
   Duration archive_lead{};

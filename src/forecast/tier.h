@@ -31,10 +31,12 @@ struct Outlook {
 inline constexpr double kMostBusyToWaste = 0.6;
 inline constexpr double kFullFrom = 0.9;
 
-// Whether to copy blocks from the archive to the disk. A disk that queues until it is hardly quicker
-// than an archive with room to spare would pay twice for each, and keep its readers waiting.
+// Whether to copy blocks from the archive to the disk. A disk that queues until it is hardly
+// quicker than an archive with room to spare would pay twice for each, and keep its readers
+// waiting.
 inline bool PaysToCopy(const Outlook& disk, const Outlook& archive) {
-  return disk.busy <= kMostBusyToWaste || 4 * disk.lead <= archive.lead || archive.busy >= kFullFrom;
+  return disk.busy <= kMostBusyToWaste || 4 * disk.lead <= archive.lead ||
+         archive.busy >= kFullFrom;
 }
 
 }  // namespace upwell

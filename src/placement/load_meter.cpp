@@ -17,8 +17,8 @@ constexpr std::size_t kMaxTallies = 8192;
 // Holders are picked by hashing, so some node gets several tiles. Each must be a small part of the
 // mean.
 constexpr double kPartsOfMean = 1.25;
-// Each holder needs all of the tile's chunks in use. Where those would displace others, a tile is spread
-// only once it has this many times the mean. A node that is behind still sheds whole steps.
+// Each holder needs all of the tile's chunks in use. Where those would displace others, a tile is
+// spread only once it has this many times the mean. A node that is behind still sheds whole steps.
 constexpr double kMeansWorthMemory = 1.5;
 // A step's tallies start from nothing, and its crowd is gone before any node has shed much.
 constexpr double kPartsInCrowd = 5;
@@ -26,6 +26,7 @@ constexpr double kCrowdedMeans = 2;
 // A node sheds more and more readers until no more than this part of them find it late. With a
 // higher gain in each `kLoadMemory`, it would swing, since they report with their next read.
 constexpr double kMostLate = 0.15;
+constexpr double kMostLateInShortMemory = 0.3;  // The next holder would evict for those readers.
 constexpr double kShedGain = 1;
 constexpr double kMostShed = 0.75;
 constexpr std::uint32_t kLeastHolders = 6;  // That the least crowd may be spread over.
@@ -100,7 +101,8 @@ void LoadMeter::NoteMean(double mean, std::uint32_t nodes, MonotonicTime now) {
   nodes_ = std::max(nodes, 1U);
   mean_ = mean * WeightAt(now);
   // A few late readers are no evidence.
-  const double excess = late_ / std::max<double>(late_ + timely_, least_readers_ / 2.0) - kMostLate;
+  const double excess = late_ / std::max<double>(late_ + timely_, least_readers_ / 2.0) -
+                        (memory_is_short_ ? kMostLateInShortMemory : kMostLate);
   late_ = timely_ = 0;
   const double memories = Seconds(now - std::exchange(mean_at_, now)) / Seconds(kLoadMemory);
   const double kept = (1 - shed_) * std::exp(-kShedGain * excess * std::min(memories, 1.0));

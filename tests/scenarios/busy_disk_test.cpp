@@ -118,7 +118,6 @@ class Sweepers {
     world_.RunFor(time);
     Figures figures = figures_;
     for (const auto& [name, value] : Totals()) figures.counted[name] = value - before[name];
-    fmt::print("reads {} stall {:.4f} longest {} loads/read {:.3f} helped {} arch {} nodewait {:.2f} waited {:.2f} handles {:.2f}\n", figures.reads, figures.stall(), Seconds(figures.longest), figures.loads_per_read(), figures.counted["helped_reads"], figures.counted["archive_read_bytes"], figures.counted["read_wait_ns"] / 1e9, Seconds(figures.waited), Seconds(figures.waited_by_handles)); //XT
     return figures;
   }
 
@@ -161,22 +160,30 @@ TEST(BusyDisks, AreSoonCalmAfterAPause) {
 // The parameter is the read time of all disks before the fault.
 class OneBadDisk : public testing::TestWithParam<Duration> {
  protected:
+  // The other members take its reads at the first hedge. Busy ones can take only a part of them.
+  void ExpectItToBeGotRound() {
+    const bool others_are_idle = GetParam() == Duration{};
+    const Sweepers::Figures after = jobs_.Measure(4s);
+    EXPECT_LT(after.stall(), others_are_idle ? 0.007 : 0.18);
+    EXPECT_LT(Seconds(after.longest), others_are_idle ? 0.035 : 2.4);
+  }
+
   Sweepers jobs_{GetParam()};
 };
 
 TEST_P(OneBadDisk, ThatHangsIsGotRound) {
   jobs_.one_disk().latency = {60s, 60s};
-  jobs_.Measure(4s);
+  ExpectItToBeGotRound();
 }
 
 TEST_P(OneBadDisk, ThatFailsIsGotRound) {
   jobs_.one_disk().read_error_chance = jobs_.one_disk().write_error_chance = 1;
-  jobs_.Measure(4s);
+  ExpectItToBeGotRound();
 }
 
 TEST_P(OneBadDisk, ThatCrawlsIsGotRound) {
   jobs_.one_disk().read_time = 300ms;
-  jobs_.Measure(4s);
+  ExpectItToBeGotRound();
 }
 
 INSTANTIATE_TEST_SUITE_P(AmongIdleOrBusyOnes, OneBadDisk, testing::Values(0ms, 5ms));

@@ -163,16 +163,19 @@ void Holders::NoteAdvice(const Layout& layout, const ChunkKey& chunk, const pb::
   });
 }
 
-bool Holders::NoteAnswer(NodeId id, double shed, Duration waited, bool loaded, MonotonicTime now) {
-  const bool timely = waited < Patience();
+bool Holders::NoteAnswer(NodeId id, double shed, Duration waited, Duration loading,
+                         MonotonicTime now) {
+  const Duration patience = Patience();
+  const bool timely = waited < patience;
   state_.With([&](State& state) {
     // One slow node must not pass for the usual.
     const Duration most = std::max(kLeastPatience, 2 * state.usual_wait);
     state.answers = std::min(state.answers + 1, kWaitMemory);
     state.usual_wait += (std::min(waited, most) - state.usual_wait) / state.answers;
     Node& node = state.nodes[id];
-    node.late = !timely && !loaded && node.answered != MonotonicTime::min();
+    node.late = waited - loading >= patience && node.answered != MonotonicTime::min();
     node.answered = now;
+    if (timely) node.timely = now;
     if (state.ShedBy(id, now) >= 1) return;
     node.shed = shed;
     node.shed_until = now + kAdviceLasts;
@@ -180,18 +183,18 @@ bool Holders::NoteAnswer(NodeId id, double shed, Duration waited, bool loaded, M
   return timely;
 }
 
-void Holders::NoteLoading(NodeId id, bool loading, MonotonicTime until) {
+void Holders::NoteDisk(NodeId id, Disk disk, MonotonicTime until) {
   state_.With([&](State& state) {
     Node& node = state.nodes[id];
-    std::tie(node.loading, node.loading_known_until) = std::pair(loading, until);
+    std::tie(node.disk, node.disk_known_until) = std::pair(disk, until);
   });
 }
 
-std::optional<bool> Holders::IsLoading(NodeId id, MonotonicTime now) const {
+std::optional<Holders::Disk> Holders::DiskOf(NodeId id, MonotonicTime now) const {
   return state_.With([&](const State& state) {
     const auto known = state.nodes.find(id);
-    return known != state.nodes.end() && now < known->second.loading_known_until
-               ? std::optional(known->second.loading)
+    return known != state.nodes.end() && now < known->second.disk_known_until
+               ? std::optional(known->second.disk)
                : std::nullopt;
   });
 }
@@ -217,13 +220,16 @@ bool Holders::has_answers() const {
   return state_.With([](const State& state) { return state.answers > 0; });
 }
 
-bool Holders::NoteOvertaken(NodeId id, MonotonicTime now) {
+bool Holders::NoteOvertaken(NodeId id, MonotonicTime sent, MonotonicTime now) {
   return state_.With([&](State& state) {
     Node& node = state.nodes[id];
     node.late = true;
     // Then it is that request which is slow, as for a load. To send all of a busy process's readers
     // to the other members, whose memory is cold, would make those late in turn.
-    if (node.answered > now - kLeastPatience || state.ShedBy(id, now) >= 1) return false;
+    const bool has_bad_disk = node.disk == Disk::kBad && node.disk_known_until > sent;
+    const bool seems_well = node.answered > now - kLeastPatience ||
+                            (node.timely > sent + kLeastPatience && !has_bad_disk);
+    if (seems_well || state.ShedBy(id, now) >= 1) return false;
     const bool again = node.overtaken > now - node.penalty - kLongestPenalty;
     node.penalty = again ? std::min(2 * node.penalty, kLongestPenalty) : kFirstPenalty;
     node.overtaken = now;

@@ -37,13 +37,14 @@ class Holders {
   bool has_advice() const { return has_advice_; }
   void NoteAdvice(const Layout& layout, const ChunkKey& chunk, const pb::Spread& advice,
                   ReaderId reader, MonotonicTime now);
-  // Gives whether it came in time. A wait for a load is not its node's lateness, since another
-  // holder would have to load the same.
-  bool NoteAnswer(NodeId node, double shed, Duration waited, bool loaded, MonotonicTime now);
-  // What the node has said of a late request: whether it is busy with loads that are getting on.
-  // That is taken to hold of all requests until then.
-  void NoteLoading(NodeId node, bool loading, MonotonicTime until);
-  std::optional<bool> IsLoading(NodeId node, MonotonicTime now) const;
+  // Gives whether it came in time. The part of the wait that went on `loading` is not its node's
+  // lateness, since another holder would have to load the same.
+  bool NoteAnswer(NodeId node, double shed, Duration waited, Duration loading, MonotonicTime now);
+  // What a node has said of its disk when a request was late. A busy one explains that and is
+  // getting on, and a bad one is stuck or slow. It holds for all requests `until` then.
+  enum class Disk : std::uint8_t { kUnknown, kBusy, kBad };
+  void NoteDisk(NodeId node, Disk disk, MonotonicTime until);
+  std::optional<Disk> DiskOf(NodeId node, MonotonicTime now) const;
   // Whether the node's last answer was late, which the next request tells it.
   bool WasLate(NodeId node, MonotonicTime now) const;
 
@@ -54,8 +55,9 @@ class Holders {
   Duration Patience() const;
   // Until some answer has come, there is no usual wait to compare another with.
   bool has_answers() const;
-  // A hedge has overtaken the node. It is left alone for a while. Gives whether it was before, too.
-  bool NoteOvertaken(NodeId node, MonotonicTime now);
+  // A hedge has overtaken a request that was `sent` then. Unless the node seems well, it is left
+  // alone for a while. Gives whether it was before, too.
+  bool NoteOvertaken(NodeId node, MonotonicTime sent, MonotonicTime now);
 
  private:
   struct Advice {
@@ -70,8 +72,9 @@ class Holders {
     MonotonicTime shed_until = MonotonicTime::min();
     MonotonicTime answered = MonotonicTime::min();
     bool late = false;
-    bool loading = false;
-    MonotonicTime loading_known_until = MonotonicTime::min();
+    MonotonicTime timely = MonotonicTime::min();  // When an answer last was.
+    Disk disk = Disk::kUnknown;
+    MonotonicTime disk_known_until = MonotonicTime::min();
     Duration penalty{};
     MonotonicTime overtaken = MonotonicTime::min();
   };

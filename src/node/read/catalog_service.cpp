@@ -89,6 +89,7 @@ Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
   const LoadScheduler::Progress disk = disk_.progress();
   answer.message.set_loading_for_ns(disk.loading_for.count());
   answer.message.set_load_time_ns(disk.load_time.count());
+  answer.message.set_disk_stalls(disk_.stalls());
   if (state.map_version > Version{request.known_version()}) {
     EncodeMap(state, *answer.message.mutable_map());
   } else if (!barriers_.ReachesLog()) {

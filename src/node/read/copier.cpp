@@ -16,7 +16,15 @@ constexpr int kMemberWaitsPerTimeout = 4;
 
 }  // namespace
 
-Task<Result<bool>> Copier::Bring(const ReadPlan& plan, bool crowded) {
+Task<Result<bool>> Copier::Bring(const ReadPlan& plan, const pb::ReadRequest& request) {
+  const auto needs_load = [&](const Cut& cut) {
+    return !log_.Owns(plan.layout->ShardOf(cut.chunk)) &&
+           images_.Peek(*plan.layout, cut.chunk, plan.moment.at) == nullptr;
+  };
+  // Without advice, the reader has come only because the owner was late, which loads them too.
+  if (request.spreads().empty() && IsBusy() && std::ranges::any_of(plan.selected.cuts, needs_load))
+    co_return Error(Code::kWrongNode, "this node is busy too");
+  const bool crowded = std::ranges::any_of(request.spreads(), &pb::Spread::crowded);
   std::vector<ChunkKey> lacking;
   for (const Cut& cut : plan.selected.cuts) {
     UPWELL_CO_LET(lacks, Lacks(*plan.layout, cut.chunk, plan.moment.at));
@@ -29,6 +37,11 @@ Task<Result<bool>> Copier::Bring(const ReadPlan& plan, bool crowded) {
     return FetchOnce(plan.layout, lacking[i], plan.moment.at, crowded);
   }));
   co_return !lacking.empty();
+}
+
+bool Copier::IsBusy() const {
+  const LoadScheduler& disk = tiers_.disk_scheduler();
+  return disk.stalls() || disk.outlook(Rank::kNormal).busy > kMostBusyToWaste;
 }
 
 Result<bool> Copier::Lacks(const Layout& layout, const ChunkKey& chunk, Version at) {

@@ -26,7 +26,7 @@ class Copier {
 
   // Puts into the cache those of the plan's images that this node could not build by itself. Gives
   // whether there were any. Fails with kWrongNode if the reader does better to ask the owner.
-  Task<Result<bool>> Bring(const ReadPlan& plan, bool crowded);
+  Task<Result<bool>> Bring(const ReadPlan& plan, const pb::ReadRequest& request);
 
   Answered<CopyImageMethod> Copy(const pb::CopyImageRequest& request, const Call& call);
 
@@ -34,6 +34,7 @@ class Copier {
   Task<> Run();
 
  private:
+  bool IsBusy() const;
   // Follows the chunk's shard, if it has no seat there.
   Result<bool> Lacks(const Layout& layout, const ChunkKey& chunk, Version at);
   Task<> BringAhead(Images::LayoutPtr layout, ChunkKey chunk);

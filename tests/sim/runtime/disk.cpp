@@ -29,11 +29,13 @@ class SimDisk::OpenFile final : public File {
     CheckAligned(size);
     const Duration now = disk_.world_.now();
     disk_.reading_until_ = std::max(disk_.reading_until_, now) + disk_.conditions.read_time;
-    return disk_.Attempt(disk_.conditions.read_error_chance,
-                         [image = image_, offset, size]() -> Result<Bytes> {
-                           if (image->HasBadPage(offset, size)) return IoError();
-                           return image->Read(offset, size);
-                         }, disk_.reading_until_ - now);
+    return disk_.Attempt(
+        disk_.conditions.read_error_chance,
+        [image = image_, offset, size]() -> Result<Bytes> {
+          if (image->HasBadPage(offset, size)) return IoError();
+          return image->Read(offset, size);
+        },
+        disk_.reading_until_ - now);
   }
 
   Task<Status> Write(std::int64_t offset, Bytes data) override {

@@ -7,7 +7,8 @@ namespace upwell {
 namespace {
 
 // The node that is asked for a shard of nodes 1 and 2, just after a hedge has overtaken node 1.
-NodeId AskedAfterAHedge(Duration since_last_answer) {
+NodeId AskedAfterAHedge(Duration since_last_answer, Duration late_for = 25ms,
+                        Holders::Disk disk = Holders::Disk::kUnknown) {
   pb::ClusterMap message;
   pb::ClusterMap::Shard& shard = *message.add_shards();
   for (const std::uint32_t id : {1, 2}) {
@@ -18,8 +19,9 @@ NodeId AskedAfterAHedge(Duration since_last_answer) {
   }
   const MonotonicTime now(1h);
   Holders holders;
-  holders.NoteAnswer(NodeId{1}, 0, 1ms, false, now - since_last_answer);
-  holders.NoteOvertaken(NodeId{1}, now);
+  holders.NoteAnswer(NodeId{1}, 0, 1ms, {}, now - since_last_answer);
+  holders.NoteDisk(NodeId{1}, disk, now);
+  holders.NoteOvertaken(NodeId{1}, now - late_for, now);
   return holders.Choose(*ClusterMap::Decode(message), {}, {}, ShardId{0}, {}, {}, now)->node;
 }
 
@@ -29,19 +31,25 @@ TEST(Holders, OneLateRequestLeavesTheReadersWithANodeThatAnswersOthers) {
   EXPECT_EQ(AskedAfterAHedge(1ms), NodeId{1});
 }
 
-TEST(Holders, ANodeHearsOfItsOwnLatenessButNotOfAHandshakeOrTheArchive) {
+TEST(Holders, ATimelyAnswerWhileARequestIsLateSpeaksForTheNodeUnlessItsDiskIsBad) {
+  EXPECT_EQ(AskedAfterAHedge(100ms, 200ms), NodeId{1});
+  EXPECT_EQ(AskedAfterAHedge(100ms, 200ms, Holders::Disk::kBad), NodeId{2});
+}
+
+TEST(Holders, ANodeHearsOfItsOwnLatenessButNotOfAHandshakeOrALoad) {
   const MonotonicTime now(1h);
   Holders holders;
-  const auto is_late_after = [&](Duration waited, bool from_archive) {
-    for (int i = 0; i < 16; ++i) holders.NoteAnswer(NodeId{2}, 0, 10ms, false, now);
-    holders.NoteAnswer(NodeId{1}, 0, waited, from_archive, now);
+  const auto is_late_after = [&](Duration waited, Duration loading) {
+    for (int i = 0; i < 16; ++i) holders.NoteAnswer(NodeId{2}, 0, 10ms, {}, now);
+    holders.NoteAnswer(NodeId{1}, 0, waited, loading, now);
     return holders.WasLate(NodeId{1}, now);
   };
-  EXPECT_FALSE(is_late_after(200ms, false));
-  EXPECT_FALSE(is_late_after(200ms, true));
-  EXPECT_FALSE(is_late_after(20ms, false));
-  EXPECT_TRUE(is_late_after(200ms, false));
-  for (std::uint32_t i = 0; i < 64; ++i) holders.NoteAnswer(NodeId{i % 4}, 0, 200ms, false, now);
+  EXPECT_FALSE(is_late_after(200ms, 0ms));
+  EXPECT_FALSE(is_late_after(200ms, 190ms));
+  EXPECT_FALSE(is_late_after(20ms, 0ms));
+  EXPECT_TRUE(is_late_after(200ms, 1ms));
+  EXPECT_TRUE(is_late_after(200ms, 0ms));
+  for (std::uint32_t i = 0; i < 64; ++i) holders.NoteAnswer(NodeId{i % 4}, 0, 200ms, {}, now);
   EXPECT_FALSE(holders.WasLate(NodeId{1}, now)) << "all are slow, so the cause is the reader's";
 }
 
@@ -100,9 +108,9 @@ class HoldersTest : public testing::Test {
 
 TEST_F(HoldersTest, AnOwnerShedsWholeStepsToAMemberThatIsLessBusy) {
   Advise(Chunk(0), 1);
-  holders_.NoteAnswer(NodeId{1}, 0.5, 1ms, false, now_);
+  holders_.NoteAnswer(NodeId{1}, 0.5, 1ms, {}, now_);
   EXPECT_NEAR(StepsShed(), 100, 20);
-  holders_.NoteAnswer(NodeId{2}, 0.5, 1ms, false, now_);
+  holders_.NoteAnswer(NodeId{2}, 0.5, 1ms, {}, now_);
   EXPECT_EQ(StepsShed(), 0);
 }
 
@@ -111,7 +119,7 @@ TEST_F(HoldersTest, AWideTileShedsOnlyToHoldersThatHaveItsCopies) {
   const std::set<NodeId> holders = Asked(Chunk(0));
   EXPECT_EQ(holders.size(), 4);
   for (const NodeId node : holders)
-    holders_.NoteAnswer(node, node == NodeId{1} ? 0.9999 : 0, 1ms, false, now_);
+    holders_.NoteAnswer(node, node == NodeId{1} ? 0.9999 : 0, 1ms, {}, now_);
   std::set<NodeId> others = holders;
   others.erase(NodeId{1});
   EXPECT_EQ(Asked(Chunk(0)), others);

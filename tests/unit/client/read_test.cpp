@@ -173,7 +173,7 @@ TEST_F(ReadTest, ASlowOwnerIsOvertakenAndThenPassedOver) {
 
 TEST_F(ReadTest, NoHedgeGoesToAMemberThatIsBehind) {
   node(1).delay = 200ms;
-  client_->view().holders().NoteAnswer(NodeId{2}, 0.5, 1ms, false, MonotonicTime::max() - 1h);
+  client_->view().holders().NoteAnswer(NodeId{2}, 0.5, 1ms, {}, MonotonicTime::max() - 1h);
   EXPECT_TRUE(ReadCells({0, 1}).ok());
   EXPECT_EQ(node(2).reads.size(), 0);
 }

@@ -28,8 +28,7 @@ struct Owner {
                 .prefetch = prefetch,
                 .owns = [](const Layout&, const ChunkKey& chunk) { return chunk.step < 100'000; },
                 .outlook = [this](Tier from, ArrayId,
-                                  Rank) { return from == Tier::kDisk ? Outlook{2ms} : archive; }}) {
-  }
+                                  Rank) { return from == Tier::kDisk ? disk : archive; }}) {}
 
   void Store(Tier tier, const ChunkKey& chunk) {
     if (cached[tier].contains(chunk)) return;
@@ -58,6 +57,7 @@ struct Owner {
       now = std::max(now, policy.NextPlan());
       for (const Prefetch& prefetch : policy.Plan(now)) {
         ++prefetches;
+        prefetches_to_disk += prefetch.to == Tier::kDisk ? 1 : 0;
         policy.OnPrefetched(prefetch.chunk, Load(prefetch.chunk, prefetch.to));
       }
     }
@@ -96,6 +96,8 @@ struct Owner {
 
   const std::shared_ptr<const Layout> layout = Ocean();
   PerCache<std::int64_t> capacity;
+  Outlook disk{2ms};
+  int prefetches_to_disk = 0;
   Outlook archive{60ms};
   Rank rank = Rank::kNormal;
   Policy policy;
@@ -388,6 +390,20 @@ TEST(Policy, RefusesAClientsColdGuessWhileTheArchiveIsFull) {
   owner.archive.busy = 1;
   EXPECT_FALSE(owner.policy.MayLoadForGuess(ChunkAt(2), Rank::kNormal));
   EXPECT_TRUE(owner.policy.MayLoadForGuess(ChunkAt(1), Rank::kNormal));
+}
+
+TEST(Policy, GoesPastABusyDiskUnlessTheArchiveIsFullToo) {
+  const auto prefetches_to_disk = [](double disk_busy, double archive_busy) {
+    Owner owner(40);
+    owner.disk = {100ms, disk_busy};
+    owner.archive = {300ms, archive_busy};
+    for (std::uint32_t step = 0; step < 400; ++step) owner.Read(1, step);
+    EXPECT_GT(owner.prefetches, 350);
+    return owner.prefetches_to_disk;
+  };
+  EXPECT_GT(prefetches_to_disk(0, 0), 100);
+  EXPECT_EQ(prefetches_to_disk(1, 0), 0);
+  EXPECT_GT(prefetches_to_disk(1, 1), 100);
 }
 
 TEST(Policy, DoesNotFetchTwiceWithoutADisk) {
