@@ -22,7 +22,9 @@ Task<Result<bool>> Copier::Bring(const ReadPlan& plan, const pb::ReadRequest& re
            images_.Peek(*plan.layout, cut.chunk, plan.moment.at) == nullptr;
   };
   // Without advice, the reader has come only because the owner was late, which loads them too.
-  if (request.spreads().empty() && IsBusy() && std::ranges::any_of(plan.selected.cuts, needs_load))
+  // It is overdue if that owner seems stuck, and then any disk that moves is better.
+  const bool declines = request.overdue() ? tiers_.disk_scheduler().stalls() : IsBusy();
+  if (request.spreads().empty() && declines && std::ranges::any_of(plan.selected.cuts, needs_load))
     co_return Error(Code::kWrongNode, "this node is busy too");
   const bool crowded = std::ranges::any_of(request.spreads(), &pb::Spread::crowded);
   std::vector<ChunkKey> lacking;
