@@ -18,6 +18,7 @@
 #include "host/address.h"
 #include "host/cores.h"
 #include "host/services/directory_disk.h"
+#include "host/turn_meter.h"
 #include "node/node.h"
 #include "os/machine.h"
 #include "os/signals.h"
@@ -66,11 +67,13 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup set
   options.interface_bytes = InterfaceBytes;
   options.process_memory = OwnProcessMemory(nodes);
   UPWELL_CO_LET(disk, Blame("dir", OpenDisk(runtime, options.dir)));
-  options.annotate = [&setup, nodes, at_risk = RisksWrites(setup.settings),
+  TurnMeter turns(runtime.poller());
+  options.annotate = [&setup, &turns, nodes, at_risk = RisksWrites(setup.settings),
                       hosts_etcd = options.beside_etcd](Counters& counters) {
     counters["hosts_etcd_now"] = hosts_etcd ? 1 : 0;
     counters["dir_in_memory_now"] = *at_risk ? 1 : 0;
     AddResidentMemory(counters, nodes);
+    for (const auto& [name, count] : turns.counters()) counters[name] = count;
     counters["memory_cap_bytes_now"] = setup.settings.node.memory_bytes;
     counters["disk_cap_bytes_now"] = setup.settings.node.disk_bytes;
     if (const auto http = ParseAddress(setup.settings.http); http.ok())

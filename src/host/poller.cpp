@@ -63,6 +63,7 @@ void Poller::Poll(MonotonicTime wake) {
   const MonotonicTime began = BootTime();
   const bool wait = wake > began;
   backlog_ = std::min(backlog_ + (began - woke_), kBusyMemory);
+  if (on_turn_ && woke_ != MonotonicTime{}) on_turn_(began - woke_);
   if (wait) RingBy(wake);
 
   std::array<epoll_event, kMaxEventsPerPoll> events;

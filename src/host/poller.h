@@ -50,6 +50,9 @@ class Poller {
   // Whether the loop has lately worked for longer than it has waited.
   bool busy() const { return backlog_ > kBusyMemory / 4; }
 
+  // `on_turn` hears how long the loop has worked between each two looks for news. It may be empty.
+  void ReportTurns(std::function<void(Duration)> on_turn) { on_turn_ = std::move(on_turn); }
+
   const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
 
  private:
@@ -65,6 +68,7 @@ class Poller {
   Readiness mailbox_readiness_;
   MonotonicTime woke_;
   Duration backlog_{};  // Work less waiting.
+  std::function<void(Duration)> on_turn_;
 };
 
 }  // namespace upwell

@@ -74,6 +74,7 @@ def test_status_says_whether_the_data_is_safe(make_cluster):
         assert node.keys() >= PROMISED | {"id", "address", "dir", "state"}
         assert node["pid"] == cluster.pid(f"node-{node['id']}")
         assert node["peak_resident_bytes_now"] >= node["resident_bytes_now"] > 0
+        assert node["turn_ns"] > node["longest_turn_ns_now"] > 0
     for name in PROMISED:
         assert status["totals"][name] == sum(node[name] for node in status["nodes"])
     assert status["totals"]["archive_read_bytes"] > 0

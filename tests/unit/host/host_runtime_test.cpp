@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "host/turn_meter.h"
 #include "unit/host/support.h"
 
 namespace upwell {
@@ -19,6 +20,29 @@ TEST(HostRuntime, AnEarlierTimerOvertakesALaterOne) {
   EXPECT_TRUE(loop->Run(Within(began + 1h, SleepFor(5ms))).has_value());
   EXPECT_FALSE(loop->Run(Within(Now() + 5ms, SleepFor(1h))).has_value());
   EXPECT_GE(Now() - began, 10ms);
+}
+
+TEST(TurnMeter, CountsWorkAndNotWaiting) {
+  const TestLoop loop;
+  TurnMeter meter(loop->poller());
+  Duration waited{};
+  const auto work_and_wait = [&]() -> Task<> {
+    co_await Yield();
+    co_await Yield();
+    std::this_thread::sleep_for(30ms);
+    co_await Yield();
+    co_await Yield();
+    const MonotonicTime began = Now();
+    co_await Sleep(300ms);
+    waited = Now() - began;
+    co_await Yield();
+  };
+  const MonotonicTime began = Now();
+  loop->Run(work_and_wait());
+  const Counters& counters = meter.counters();
+  EXPECT_GE(counters.at("longest_turn_ns_now") * 1ns, 30ms);
+  EXPECT_GE(counters.at("turn_ns"), counters.at("longest_turn_ns_now"));
+  EXPECT_LT(counters.at("turn_ns") * 1ns, Now() - began - waited / 10);
 }
 
 // A listener whose queue is full drops the first packet of a connection.
