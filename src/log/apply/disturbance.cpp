@@ -6,6 +6,7 @@
 #include "log/datasets/relabelling.h"
 #include "log/datasets/rerun_marks.h"
 #include "log/state/breadth.h"
+#include "log/state/catalog_rules.h"
 #include "log/state/encoding.h"
 #include "log/state/prepared.h"
 
@@ -117,12 +118,24 @@ StepSpan StepsChanged(const ArrayEntry& before, const ArrayEntry* after) {
   return steps;
 }
 
+// Trying such an edit would stop the committer for as long as applying it does.
+bool MovesLargeGroup(const pb::Change& change, const Catalog& catalog) {
+  return std::ranges::any_of(change.edits(), [&catalog](const pb::Edit& edit) {
+    return (edit.has_rename() || edit.has_remove()) &&
+           std::cmp_greater(
+               CountBelow(catalog, edit.has_rename() ? edit.rename().from() : edit.remove()),
+               kMostArrays);
+  });
+}
+
 class Finder {
  public:
   explicit Finder(const LogState& state) : state_(state) {}
 
   void AddRecord(int place, const pb::Record& record) {
-    if (ReachOf(record) == Reach::kEverything)
+    const bool is_large = MovesLargeGroup(record.change(), *state_.catalog);
+    moves_large_group_ = moves_large_group_ || is_large;
+    if (is_large || ReachOf(record) == Reach::kEverything)
       Add(place, kEveryArray, Sketch::Of(StepSpan::Whole()));
     const pb::Change& change = record.change();
     if (change.give_up()) return;
@@ -140,6 +153,7 @@ class Finder {
 
   // What an edit frees depends on the records before it, so the batch is tried on a copy.
   void AddEdits(const pb::Batch& batch) {
+    if (moves_large_group_) return;
     LogMachine trial({.known_level = Level{batch.format()}});
     trial.Restore(state_);
     std::shared_ptr<const Catalog> before = state_.catalog;
@@ -197,6 +211,7 @@ class Finder {
   const LogState& state_;
   Disturbance found_;
   bool edits_others_ = false;
+  bool moves_large_group_ = false;
 };
 
 }  // namespace

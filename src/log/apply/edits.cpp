@@ -31,6 +31,9 @@ namespace {
 constexpr std::uint64_t kShardOffsetStep = 7919;
 // A few bytes of edit can copy the whole catalog, on every node and again at each restart.
 constexpr std::int64_t kMaxCopiedBytes = 64 * kMiB;
+// Names are whole paths, so every node rewrites each entry that moves, and answers nobody
+// meanwhile. It must be done well within the failure timeout. See journal/long-turns.md.
+constexpr std::int64_t kMaxRenamedEntries = 10'000;
 // A drop may add a run of steps, and must work in a full catalog too.
 constexpr std::int64_t kDropGraceBytes = kMiB;
 
@@ -93,6 +96,7 @@ class Editor {
     // Every node would stand still for seconds, only to refuse it.
     if (edit.has_rename() && IsDeclared())
       UPWELL_TRY(CheckCopied(LeastChargeBelow(catalog_, edit.rename().from())));
+    if (edit.has_rename()) UPWELL_TRY(CountRenamed(edit.rename().from()));
     UPWELL_TRY(Dispatch(edit));
     if (edit.has_history()) return {};  // Whatever could be deleted can be brought back.
     if (IsDeclared()) UPWELL_TRY(datasets_.Follow(edit, result_.created));
@@ -366,6 +370,17 @@ class Editor {
     });
   }
 
+  // A dataset that has been written whole must still get its name.
+  Status CountRenamed(const std::string& from) {
+    if (state_.level < Level::kRelease07 || IsStaged(from)) return {};
+    renamed_entries_ += CountBelow(catalog_, from);
+    if (renamed_entries_ <= kMaxRenamedEntries) return {};
+    return Error(Code::kLimitExceeded,
+                 "the groups that one commit renames may hold {} arrays and groups; rename what "
+                 "is in '{}' a part at a time",
+                 kMaxRenamedEntries, from);
+  }
+
   Status MakeWay(const pb::Edit::Rename& rename) {
     const std::string& to = rename.to();
     if (!catalog_.Has(rename.from()) || !catalog_.Has(to)) return {};
@@ -600,6 +615,7 @@ class Editor {
   std::set<std::string> begun_;  // As `level4::EndChange` takes them.
   level4::LabelsAhead labels_ahead_;
   std::int64_t snapshot_bytes_ = 0;
+  std::int64_t renamed_entries_ = 0;
   bool may_grow_ = false;
   bool drops_ = false;
   bool restores_ = false;

@@ -62,11 +62,15 @@ std::int64_t ChargeFor(const FormerEntry& former) {
          std::ssize(former.last_name);
 }
 
-std::int64_t LeastChargeBelow(const Catalog& catalog, const std::string& group) {
+std::int64_t CountBelow(const Catalog& catalog, const std::string& group) {
   const auto count = [&group](const auto& entries) {
     return entries.CountBefore(group + char{'/' + 1}) - entries.CountBefore(group + '/');
   };
-  return kEntryOverheadBytes * (count(catalog.names) + count(catalog.groups));
+  return count(catalog.names) + count(catalog.groups);
+}
+
+std::int64_t LeastChargeBelow(const Catalog& catalog, const std::string& group) {
+  return kEntryOverheadBytes * CountBelow(catalog, group);
 }
 
 Status CheckLastingSize(const Catalog& catalog, Level level, std::int64_t grace_bytes) {

@@ -15,6 +15,8 @@ std::int64_t ChargeFor(const ArrayEntry& array);
 std::int64_t ChargeFor(const std::string& group, const Attributes& attributes);
 std::int64_t ChargeFor(const std::string& name, const SnapshotEntry& snapshot);
 std::int64_t ChargeFor(const FormerEntry& former);
+// Of arrays and groups, at any depth. Takes logarithmic time.
+std::int64_t CountBelow(const Catalog& catalog, const std::string& group);
 // All that lies below the group counts at least so much, under any name. Takes logarithmic time.
 std::int64_t LeastChargeBelow(const Catalog& catalog, const std::string& group);
 

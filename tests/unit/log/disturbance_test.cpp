@@ -141,6 +141,19 @@ TEST_F(Disturbances, DropsAndWindowsDisturbTheStepsThatGo) {
   EXPECT_EQ(Noted({Retain(1)}), "g/a[0:5]");
 }
 
+TEST_F(Disturbances, ALargeGroupIsNotMovedOnTrial) {
+  pb::Record many = log_.NewChange();
+  for (int i = 0; i < 5'000; ++i) TestLog::AddCreate(many, "large/" + std::to_string(i), 1);
+  log_.Accept(many);
+  const pb::Record refused = Edit([](pb::Edit& edit) {
+    edit.mutable_rename()->set_from("large");
+    edit.mutable_rename()->set_to("");
+  });
+  EXPECT_TRUE(Of({refused}).chunks.contains(kEveryArray)) << "only a trial would find it harmless";
+  EXPECT_EQ(NotedEdit([](pb::Edit& edit) { edit.set_remove("large/7"); }), "large/7");
+  EXPECT_EQ(NotedEdit([](pb::Edit& edit) { edit.set_remove("large"); }), "all");
+}
+
 TEST_F(Disturbances, ChangesOfTheArrayItselfDisturbAllOfIt) {
   EXPECT_EQ(Noted({Steps(&pb::Edit::mutable_unpublish, 2, 0)}), "g/a");
   const auto rename = [](pb::Edit& edit) {

@@ -167,6 +167,29 @@ TEST_F(MachineTest, ASmallChangeCannotCopyTheCatalogWithoutEnd) {
   EXPECT_EQ(Append(renames).code(), Code::kLimitExceeded);
 }
 
+TEST(Renames, OfVeryLargeGroupsAreRefusedFromLevel7) {
+  for (const Level level : {Level::kRelease06, Level::kRelease07}) {
+    TestLog log(1, level);
+    pb::Record many = log.NewChange();
+    for (int i = 0; i < 10'000; ++i) TestLog::AddCreate(many, "g/part/" + std::to_string(i), 1);
+    log.Accept(many);
+    const auto rename = [&log](const std::string& from, const std::string& to) {
+      pb::Record record = log.NewChange();
+      auto& edit = *record.mutable_change()->add_edits()->mutable_rename();
+      edit.set_from(from);
+      edit.set_to(to);
+      return log.Append(record).code();
+    };
+    if (level == Level::kRelease06) {
+      EXPECT_EQ(rename("g", "h"), Code::kOk);
+      continue;
+    }
+    EXPECT_EQ(rename("g", "h"), Code::kLimitExceeded);
+    EXPECT_EQ(rename("g/part", ".staging/1:h/data/part"), Code::kOk);
+    EXPECT_EQ(rename(".staging/1:h/data", "h"), Code::kOk);
+  }
+}
+
 TEST_F(MachineTest, DropsWorkInAFullCatalogButCannotGrowItWithoutEnd) {
   constexpr int kArrays = 400;
   constexpr int kDropsAtOnce = 50;
