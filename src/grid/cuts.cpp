@@ -1,5 +1,7 @@
 #include "grid/cuts.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -55,6 +57,39 @@ void Cuts::AppendShards(std::vector<ShardId>& shards) const {
         const std::int64_t sum = Raw(shards[first + i]) + term;
         shards[first + index * sums + i] =
             static_cast<ShardId>(sum < layout_.shard_count ? sum : sum - layout_.shard_count);
+      }
+    }
+  }
+}
+
+// The chunks lie in rows along the longest dimension, and the shards repeat along a row.
+void Cuts::ForEachIn(ShardId shard, const std::function<void(const ChunkKey&)>& visit) const {
+  if (size_ == 0) return;
+  const auto along = static_cast<int>(std::ranges::max_element(counts_) - counts_.begin());
+  const std::int64_t length = counts_[along];
+  std::int64_t period = layout_.shard_strides[along] == 0 ? 1 : length;
+  if (box_[along].step <= layout_.chunk_shape[along])
+    period = std::min(period, layout_.shard_count * layout_.slices);
+  absl::InlinedVector<std::int64_t, 8> terms(period);
+  for (std::int64_t i = 0; i < period; ++i) terms[i] = layout_.ShardTerm(along, CoordAt(along, i));
+  for (std::int64_t row = 0; row < size_ / length; ++row) {
+    Coords coords{};
+    std::int64_t sum = layout_.shard_offset;
+    std::int64_t rest = row;
+    for (int dim = layout_.rank - 1; dim >= 0; --dim) {
+      if (dim == along) continue;
+      coords[dim] = CoordAt(dim, rest % counts_[dim]);
+      rest /= counts_[dim];
+      sum += layout_.ShardTerm(dim, coords[dim]);
+    }
+    const std::int64_t shards = layout_.shard_count;
+    const std::int64_t wanted =
+        Raw(shard) < shards ? (Raw(shard) + shards - sum % shards) % shards : -1;
+    for (std::int64_t first = 0; first < period; ++first) {
+      if (terms[first] != wanted) continue;
+      for (std::int64_t index = first; index < length; index += period) {
+        coords[along] = CoordAt(along, index);
+        visit(layout_.KeyOf(coords));
       }
     }
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "grid/layout.h"
@@ -32,6 +33,8 @@ class Cuts {
 
   // Appends the chunks' shards, in no order and perhaps repeated. Requires a box within an array.
   void AppendShards(std::vector<ShardId>& shards) const;
+  // Visits the chunks of one shard, in no order, and leaps over the others. Requires the same.
+  void ForEachIn(ShardId shard, const std::function<void(const ChunkKey&)>& visit) const;
 
  private:
   // The coordinate of the `index`th chunk touched along the dimension.

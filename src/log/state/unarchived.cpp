@@ -68,7 +68,15 @@ void Unarchived::Segment::Add(const CommittedWrite& write) {
   numbers.resize(std::copy(body, end, next) - start);
 }
 
-void Unarchived::Segment::ForEach(std::optional<ShardId> only, const Visit& visit) const {
+void Unarchived::Segment::ForEach(const Visit& visit) const {
+  ForSome(std::nullopt, Version{}, [&visit](const CommittedWrite& write) {
+    visit(write);
+    return true;
+  });
+}
+
+Version Unarchived::Segment::ForSome(std::optional<ShardId> only, Version after,
+                                     const VisitWhile& visit) const {
   CodedInputStream in(reinterpret_cast<const std::uint8_t*>(numbers.data()),
                       static_cast<int>(numbers.size()));
   const auto get = [&in] {
@@ -83,11 +91,11 @@ void Unarchived::Segment::ForEach(std::optional<ShardId> only, const Visit& visi
     const int end = in.CurrentPosition() + length;
     write.shards.resize(get());
     for (ShardId& shard : write.shards) shard = static_cast<ShardId>(get());
-    if (only && !std::ranges::binary_search(write.shards, *only)) {
+    write.version = Version{Raw(first) + get()};
+    if (write.version <= after || (only && !std::ranges::binary_search(write.shards, *only))) {
       in.Skip(end - in.CurrentPosition());
       continue;
     }
-    write.version = Version{Raw(first) + get()};
     write.parts.resize(get());
     WriteId last_id;
     for (auto& [array, box, id, number] : write.parts) {
@@ -104,8 +112,9 @@ void Unarchived::Segment::ForEach(std::optional<ShardId> only, const Visit& visi
         box.push_back({start, start + get_index(), get_index()});
       }
     }
-    visit(write);
+    if (!visit(write)) return write.version;
   }
+  return last;
 }
 
 std::uint64_t Unarchived::Segment::Lag(const std::vector<ShardEntry>& entries) const {
@@ -146,7 +155,7 @@ bool Unarchived::ForgetArchived(const std::vector<ShardEntry>& shards) {
       };
       if (std::ranges::any_of(write.shards, lacks_it)) kept.Add(write);
     };
-    if (lag != 0) segment.ForEach(std::nullopt, keep_if_needed);
+    if (lag != 0) segment.ForEach(keep_if_needed);
     kept.numbers.shrink_to_fit();
     kept.swept_at_lag = kept.Lag(shards);
     size_ += kept.size - segment.size;
@@ -158,14 +167,19 @@ bool Unarchived::ForgetArchived(const std::vector<ShardEntry>& shards) {
 }
 
 void Unarchived::ForEach(const Visit& visit) const {
-  for (const Segment& segment : segments_) segment.ForEach(std::nullopt, visit);
+  for (const Segment& segment : segments_) segment.ForEach(visit);
 }
 
-void Unarchived::ForEachIn(ShardId shard, const Visit& visit) const {
-  for (const Segment& segment : segments_) {
-    if (Raw(shard) < segment.shards.size() && segment.shards[Raw(shard)])
-      segment.ForEach(shard, visit);
-  }
+std::optional<Version> Unarchived::ForSomeIn(ShardId shard, Version after,
+                                             const VisitWhile& visit) const {
+  const auto segment =
+      std::find_if(std::ranges::upper_bound(segments_, after, {}, &Segment::last), segments_.end(),
+                   [shard](const Segment& one) {
+                     return Raw(shard) < one.shards.size() && one.shards[Raw(shard)];
+                   });
+  if (segment == segments_.end()) return std::nullopt;
+  const Version passed = segment->ForSome(shard, after, visit);
+  return passed < segments_.back().last ? std::optional(passed) : std::nullopt;
 }
 
 }  // namespace upwell

@@ -17,6 +17,7 @@ namespace upwell {
 class Unarchived {
  public:
   using Visit = std::function<void(const CommittedWrite&)>;
+  using VisitWhile = std::function<bool(const CommittedWrite&)>;
 
   void Add(const CommittedWrite& write);
   // Forgets commits that all their shards' roots have. Its work is bounded, so it gives false if it
@@ -25,8 +26,9 @@ class Unarchived {
 
   // Oldest first. The argument lasts only for the call.
   void ForEach(const Visit& visit) const;
-  // The same for those that touch the shard, at a small cost for each of the others.
-  void ForEachIn(ShardId shard, const Visit& visit) const;
+  // The same for the next few that touch the shard and are later than `after`, until `visit` gives
+  // false. Gives the `after` with which to go on, or nothing if no commit is left.
+  std::optional<Version> ForSomeIn(ShardId shard, Version after, const VisitWhile& visit) const;
 
   std::int64_t size() const { return size_; }
   std::int64_t memory_bytes() const { return memory_bytes_; }
@@ -34,7 +36,9 @@ class Unarchived {
  private:
   struct Segment {
     void Add(const CommittedWrite& write);
-    void ForEach(std::optional<ShardId> only, const Visit& visit) const;
+    void ForEach(const Visit& visit) const;
+    // Gives the version of the last commit that it has passed.
+    Version ForSome(std::optional<ShardId> only, Version after, const VisitWhile& visit) const;
     // How far its shards' roots are from holding all of it. Zero if they do.
     std::uint64_t Lag(const std::vector<ShardEntry>& entries) const;
     std::int64_t memory_bytes() const;

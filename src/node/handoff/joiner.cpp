@@ -8,16 +8,19 @@ namespace {
 // Small and few, so that repair leaves the disks and the network to readers.
 constexpr std::int64_t kMaxFetchBytes = 4 * kMiB;
 constexpr std::size_t kShardsAtOnce = 4;
+constexpr std::size_t kCountedPerTurn = 8192;  // They take about a millisecond.
 
 }  // namespace
 
 Joiner::Joiner(const LogView& log, const NodeOptions& options, Appender& appender,
-               MemoryCache& memory, PieceStore& pieces, PeerPieces& peers, Mirror& mirror)
+               MemoryCache& memory, PieceStore& pieces, DirtyChunks& dirty, PeerPieces& peers,
+               Mirror& mirror)
     : log_(log),
       options_(options),
       appender_(appender),
       memory_(memory),
       pieces_(pieces),
+      dirty_(dirty),
       peers_(peers),
       mirror_(mirror) {}
 
@@ -51,15 +54,31 @@ Task<> Joiner::ConfirmLeaving() {
   }
 }
 
+Task<std::map<ShardId, std::vector<PeerPieces::Wanted>>> Joiner::MissingByShard() const {
+  std::map<ShardId, std::vector<PeerPieces::Wanted>> by_shard;
+  const auto& missing = pieces_.missing();
+  std::size_t counted = 0;
+  for (auto piece = missing.begin(); piece != missing.end();) {
+    const PieceKey key = piece->first;
+    by_shard[piece->second.shard].push_back({key, piece->second.size_bytes});
+    if (++counted % kCountedPerTurn != 0) {
+      ++piece;
+      continue;
+    }
+    co_await Yield();
+    piece = missing.upper_bound(key);
+  }
+  co_return by_shard;
+}
+
 Task<> Joiner::Run() {
   Scope scope;
   scope.Spawn(ConfirmLeaving());
   for (;;) {
-    // Both at once: a report must answer the seat whose needs were counted.
+    // In this order: a report must answer a seat whose needs were all counted.
+    co_await dirty_.AwaitListed();
     std::vector<pb::Record> serving = MovesFrom(pb::ROLE_JOINING, pb::ROLE_SERVING);
-    std::map<ShardId, std::vector<PeerPieces::Wanted>> by_shard;
-    for (const auto& [key, need] : pieces_.missing())
-      by_shard[need.shard].push_back({key, need.size_bytes});
+    auto by_shard = co_await MissingByShard();
 
     std::vector work(std::make_move_iterator(by_shard.begin()),
                      std::make_move_iterator(by_shard.end()));

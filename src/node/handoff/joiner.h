@@ -7,6 +7,7 @@
 #include "node/handoff/mirror.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
+#include "node/write/dirty_chunks.h"
 #include "node/write/peer_pieces.h"
 
 namespace upwell {
@@ -15,7 +16,7 @@ namespace upwell {
 class Joiner {
  public:
   Joiner(const LogView& log, const NodeOptions& options, Appender& appender, MemoryCache& memory,
-         PieceStore& pieces, PeerPieces& peers, Mirror& mirror);
+         PieceStore& pieces, DirtyChunks& dirty, PeerPieces& peers, Mirror& mirror);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -23,6 +24,7 @@ class Joiner {
 
  private:
   Task<> ConfirmLeaving();
+  Task<std::map<ShardId, std::vector<PeerPieces::Wanted>>> MissingByShard() const;
   // Gives whether the shard now has every piece that its serving members can supply.
   Task<bool> Complete(ShardId shard, std::vector<PeerPieces::Wanted> wanted);
   std::vector<pb::Record> MovesFrom(pb::Role from, pb::Role to) const;
@@ -32,6 +34,7 @@ class Joiner {
   Appender& appender_;
   MemoryCache& memory_;
   PieceStore& pieces_;
+  DirtyChunks& dirty_;
   PeerPieces& peers_;
   Mirror& mirror_;
   Signal seats_changed_;

@@ -129,8 +129,8 @@ std::vector<Loss> LossService::KnownIn(ShardId shard) const {
                                                                 : Loss::Cause::kObject;
     add(piece.key.chunk, piece.is_image() ? of_image : Loss::Cause::kGivenUp, piece.object);
   }
-  for (const auto& [key, need] : pieces_.missing()) {
-    if (need.shard == shard && need.sought_since) add(key.chunk, Loss::Cause::kAwaitsDisk, "");
+  for (const PieceKey& key : pieces_.sought()) {
+    if (pieces_.missing().at(key).shard == shard) add(key.chunk, Loss::Cause::kAwaitsDisk, "");
   }
   const IndexDoctor::Damage* damage = doctor_.DamageIn(shard);
   if (damage != nullptr) {

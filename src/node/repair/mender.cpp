@@ -100,7 +100,8 @@ std::vector<LostPiece> Mender::Outstanding(ShardId shard) const {
 Task<Status> Mender::NoteMissing(std::optional<ShardId> at_once) {
   const MonotonicTime overdue = Now() - kTimeoutsBeforeListing * options_.failure_timeout;
   std::vector<LostPiece> pieces;
-  for (const auto& [key, need] : pieces_.missing()) {
+  for (const PieceKey& key : pieces_.sought()) {
+    const PieceStore::Need& need = pieces_.missing().at(key);
     if (!need.sought_since || !log_.Owns(need.shard)) continue;
     if (*need.sought_since > overdue && need.shard != at_once) continue;
     if (FindLost(log_.state().lost, key.chunk, need.version, key.write, key.part)) continue;

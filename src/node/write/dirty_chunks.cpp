@@ -10,6 +10,9 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kMaxVarintBytes = 10;
+// Listing goes on for about a millisecond, and then leaves requests a few rounds to themselves.
+constexpr std::size_t kListedPerVisit = 8;
+constexpr Duration kListingPause = 200us;
 
 // Whether one of the pieces up to `through` is newer than the image.
 bool IsOvertaken(const Image* image, std::span<const DirtyPiece> pieces, Version through) {
@@ -63,7 +66,7 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
   if (!applied.outcome.status.ok()) return;
   if (applied.write) {
     const auto ours = [this](ShardId shard) { return shards_.contains(shard); };
-    if (std::ranges::any_of(applied.write->shards, ours)) Add(*applied.write, std::nullopt);
+    if (std::ranges::any_of(applied.write->shards, ours)) Add(*applied.write);
   } else if (record.has_archived()) {
     const auto shard = shards_.find(ShardId{record.archived().shard()});
     if (shard == shards_.end()) return;
@@ -76,7 +79,7 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
     if (sweeping_.size() == 0) sweeping_.Spawn(Sweep());
   } else if (record.has_move()) {
     const ShardId shard{record.move().shard()};
-    Follow(shard, Follows(shard) && !shards_[shard].seated);
+    Follow(shard, shards_.contains(shard) && !shards_[shard].seated);
   } else if (record.has_gone() || record.has_register_member()) {
     std::vector<ShardId> held;
     for (const auto& [id, shard] : shards_) {
@@ -86,9 +89,14 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
   }
 }
 
-void DirtyChunks::Add(const CommittedWrite& write, std::optional<ShardId> only) {
+void DirtyChunks::Add(const CommittedWrite& write) {
   std::vector<ShardId> touched;
-  const auto ours = [&](ShardId id) { return shards_.contains(id) && only.value_or(id) == id; };
+  const auto awaiting = [&](ShardId id) -> Shard* {
+    const auto shard = shards_.find(id);
+    const bool awaits = shard != shards_.end() && shard->second.listed_through < write.version &&
+                        !unlisted_.contains(id);
+    return awaits ? &shard->second : nullptr;
+  };
   for (std::uint32_t place = 0; place < write.parts.size(); ++place) {
     const CommittedWrite::Part& part = write.parts[place];
     const Layout& layout = *part.array->layout;
@@ -96,32 +104,38 @@ void DirtyChunks::Add(const CommittedWrite& write, std::optional<ShardId> only) 
     // Most parts of a step from many ranks are other nodes'.
     touched.clear();
     cuts.AppendShards(touched);
-    if (std::ranges::none_of(touched, ours)) continue;
+    if (std::ranges::none_of(touched, awaiting)) continue;
     const DirtyPiece piece(write.version, part, place);
     for (std::int64_t i = 0; i < cuts.size(); ++i) {
       const ChunkKey chunk = cuts.ChunkAt(i);
       const ShardId id = layout.ShardOf(chunk);
-      const auto shard = shards_.find(id);
-      if (shard == shards_.end() || only.value_or(id) != id) continue;
-      const std::int64_t bytes = piece.BytesIn(chunk);
-      auto& listed = shard->second.table[chunk];
-      UPWELL_CHECK(listed.empty() || listed.back().version() <= write.version,
-                   "chunk {} would take version {} after a later one", ToString(chunk),
-                   Raw(write.version));
-      listed.push_back(piece);
-      shard->second.bytes += bytes;
-      if (shard->second.seated && !piece.clears())
-        pieces_.Require(piece.KeyIn(chunk), {id, write.version, bytes});
+      Shard* shard = awaiting(id);
+      if (shard == nullptr) continue;
+      AddPiece(id, *shard, chunk, piece);
       if (log_.Owns(id)) on_written_(chunk, piece);
     }
   }
 }
 
+void DirtyChunks::AddPiece(ShardId id, Shard& shard, const ChunkKey& chunk,
+                           const DirtyPiece& piece) const {
+  const std::int64_t bytes = piece.BytesIn(chunk);
+  auto& listed = shard.table[chunk];
+  UPWELL_CHECK(listed.empty() || listed.back().version() <= piece.version(),
+               "chunk {} would take version {} after a later one", ToString(chunk),
+               Raw(piece.version()));
+  listed.push_back(piece);
+  shard.bytes += bytes;
+  if (shard.seated && !piece.clears())
+    pieces_.Require(piece.KeyIn(chunk), {id, piece.version(), bytes});
+}
+
 void DirtyChunks::Follow(ShardId shard, bool helps) {
   const bool seated = log_.SeatIn(shard) != nullptr;
-  if (const auto held = shards_.find(shard); held != shards_.end()) {
-    if (held->second.seated == seated && (seated || helps)) return;
+  if (const auto held = shards_.find(shard);
+      held != shards_.end() && (held->second.seated != seated || (!seated && !helps))) {
     shards_.erase(held);
+    unlisted_.erase(shard);
     pieces_.ForgetNeeds(shard);
     memory_.DropIf([this, shard](const ChunkKey& chunk) {
       const auto array = log_.state().catalog->Find(chunk.array);
@@ -129,12 +143,54 @@ void DirtyChunks::Follow(ShardId shard, bool helps) {
     });
   }
   if (!seated && !helps) return;
-  shards_[shard].seated = seated;
-  if (!seated && Sabotaged("helper-skips-old-commits")) return;
-  const Version through = log_.state().shard(shard).archived_through;
-  log_.machine().unarchived().ForEachIn(shard, [&](const CommittedWrite& write) {
-    if (write.version > through) Add(write, shard);
-  });
+  if (shards_.try_emplace(shard, Shard{.seated = seated}).second &&
+      log_.machine().unarchived().size() > 0 &&
+      (seated || !Sabotaged("helper-skips-old-commits"))) {
+    unlisted_.insert(shard);
+    if (listing_.size() == 0) listing_.Spawn(List());
+  }
+  if (!seated || log_.Serves(shard)) Listed(shard);
+}
+
+Task<> DirtyChunks::List() {
+  for (co_await Yield(); !unlisted_.empty();)
+    co_await Sleep(ListSome(*unlisted_.begin()) ? kListingPause : 0ns);
+  listed_.NotifyAll();
+}
+
+bool DirtyChunks::ListSome(ShardId id) const {
+  Shard& shard = shards_.at(id);
+  std::size_t work = 0;
+  const auto list = [&](const CommittedWrite& write) {
+    for (std::uint32_t place = 0; place < write.parts.size(); ++place) {
+      const CommittedWrite::Part& part = write.parts[place];
+      std::optional<DirtyPiece> piece;
+      const auto add = [&](const ChunkKey& chunk) {
+        if (!piece) piece.emplace(write.version, part, place);
+        AddPiece(id, shard, chunk, *piece);
+        ++work;
+      };
+      Cuts(*part.array->layout, part.box).ForEachIn(id, std::ref(add));
+    }
+    shard.listed_through = write.version;
+    work += write.parts.size();
+    return work < kListedPerVisit * memory_.visits_per_turn();
+  };
+  const std::optional<Version> passed = log_.machine().unarchived().ForSomeIn(
+      id, std::max(shard.listed_through, log_.state().shard(id).archived_through), list);
+  shard.listed_through = passed.value_or(shard.listed_through);
+  if (!passed) unlisted_.erase(id);
+  return passed.has_value();
+}
+
+const DirtyChunks::Shard* DirtyChunks::Listed(ShardId id) const {
+  while (unlisted_.contains(id)) ListSome(id);
+  const auto held = shards_.find(id);
+  return held != shards_.end() ? &held->second : nullptr;
+}
+
+Task<> DirtyChunks::AwaitListed() {
+  while (!unlisted_.empty()) co_await listed_.Wait();
 }
 
 Task<> DirtyChunks::Sweep() {
@@ -194,17 +250,17 @@ const Image* DirtyChunks::UnlessOvertaken(ShardId shard, const ChunkKey& chunk,
 
 Task<Status> DirtyChunks::ForEachIn(ShardId shard, Visit visit) const {
   for (ChunkKey from;; co_await Yield()) {
-    const auto held = shards_.find(shard);
-    if (held == shards_.end())
+    const Shard* held = Listed(shard);
+    if (held == nullptr)
       co_return Error(Code::kWrongNode, "this node does not hold shard {}", Raw(shard));
-    const auto& table = held->second.table;
+    const auto& table = held->table;
     auto entry = table.lower_bound(from);
     for (std::size_t visits = 0; entry != table.end() && visits < memory_.visits_per_turn();
          ++visits, ++entry) {
       const auto& [chunk, pieces] = *entry;
-      visit(chunk, {std::ranges::upper_bound(pieces, held->second.archived_through, {},
-                                             &DirtyPiece::version),
-                    pieces.end()});
+      visit(chunk,
+            {std::ranges::upper_bound(pieces, held->archived_through, {}, &DirtyPiece::version),
+             pieces.end()});
     }
     if (entry == table.end()) co_return Status();
     from = entry->first;
@@ -213,12 +269,12 @@ Task<Status> DirtyChunks::ForEachIn(ShardId shard, Visit visit) const {
 
 std::span<const DirtyPiece> DirtyChunks::Between(ShardId shard, const ChunkKey& chunk,
                                                  Version after, Version through) const {
-  const auto held = shards_.find(shard);
-  if (held == shards_.end()) return {};
-  after = std::max(after, held->second.archived_through);
+  const Shard* held = Listed(shard);
+  if (held == nullptr) return {};
+  after = std::max(after, held->archived_through);
   if (after >= through) return {};
-  const auto entry = held->second.table.find(chunk);
-  if (entry == held->second.table.end()) return {};
+  const auto entry = held->table.find(chunk);
+  if (entry == held->table.end()) return {};
   return {std::ranges::upper_bound(entry->second, after, {}, &DirtyPiece::version),
           std::ranges::upper_bound(entry->second, through, {}, &DirtyPiece::version)};
 }

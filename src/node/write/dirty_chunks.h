@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <span>
 
@@ -40,7 +41,9 @@ class DirtyPiece {
   std::shared_ptr<const Part> part_;
 };
 
-// Built from the log alone, so it is whole from the moment that this node has a seat.
+// Built from the log alone, so it answers from the moment that this node has a seat. A shard that
+// the node joins may have millions of pieces, so those are listed a few at a time. Whoever asks
+// about that shard meanwhile has the rest listed at once.
 //
 // It also keeps the memory cache honest: every commit to a chunk that is newer than the chunk's
 // image from `CachedImage` is listed here.
@@ -55,7 +58,12 @@ class DirtyChunks {
   void OnRecord(const AppliedRecord& applied);
   // Starts or stops listing a shard in which this node has no seat, so that it can keep copies.
   void Follow(ShardId shard, bool helps);
-  bool Follows(ShardId shard) const { return shards_.contains(shard); }
+  // Whether it hears of the shard's commits as they come, so that memory may keep its images.
+  bool Follows(ShardId shard) const {
+    return shards_.contains(shard) && !unlisted_.contains(shard);
+  }
+  // Returns once the piece store knows all that this node's shards need.
+  Task<> AwaitListed();
 
   // The chunk's pieces with `after < version <= through`, oldest first. Valid until the next
   // record.
@@ -80,12 +88,19 @@ class DirtyChunks {
     absl::btree_map<ChunkKey, std::vector<DirtyPiece>> table;
     std::int64_t bytes = 0;
     bool seated = false;
+    Version listed_through{};  // By `ListSome`. Later commits are added as they come.
     // A root may cover millions of pieces. They vanish at once, and are freed a few at a time.
     Version archived_through{};
     std::optional<ChunkKey> unswept_from;
   };
 
-  void Add(const CommittedWrite& write, std::optional<ShardId> only);
+  void Add(const CommittedWrite& write);
+  void AddPiece(ShardId id, Shard& shard, const ChunkKey& chunk, const DirtyPiece& piece) const;
+  Task<> List();
+  // Gives whether the shard still has commits to list.
+  bool ListSome(ShardId id) const;
+  // Null if the shard is not followed.
+  const Shard* Listed(ShardId id) const;
   const Image* UnlessOvertaken(ShardId shard, const ChunkKey& chunk, const Image* image) const;
   Task<> Sweep();
   void SweepSome(Shard& shard);
@@ -94,7 +109,10 @@ class DirtyChunks {
   PieceStore& pieces_;
   MemoryCache& memory_;
   OnWritten on_written_;
-  absl::btree_map<ShardId, Shard> shards_;
+  mutable absl::btree_map<ShardId, Shard> shards_;
+  mutable absl::btree_set<ShardId> unlisted_;  // Those whose tables are not whole yet.
+  Signal listed_;
+  Scope listing_;
   Scope sweeping_;
 };
 

@@ -118,10 +118,7 @@ void PieceStore::OnRecord(const AppliedRecord& applied) {
     ReleaseDone();
   } else if (record.has_archived() && applied.outcome.status.ok()) {
     const ShardId shard{record.archived().shard()};
-    const Version through{record.archived().through()};
-    absl::erase_if(missing_, [&](const auto& piece) {
-      return piece.second.shard == shard && piece.second.version <= through;
-    });
+    EraseMissingThrough(shard, Version{record.archived().through()});
     if (committed_in_shard_.contains(shard)) ReleaseDone();
   }
 }
@@ -300,6 +297,7 @@ Task<Result<Version>> PieceStore::Store(std::vector<Piece> pieces,
     least = std::min(least, held->second.staged_at);
     if (held->second.committed != Version{}) continue;
     if (const auto needed = missing_.extract(piece.key)) {
+      Uncount(piece.key, needed.mapped());
       MarkCommitted(held, needed.mapped().shard, needed.mapped().version);
     } else if (decided) {
       Release(held);  // A late repeat: the log did not count on this copy.
@@ -487,7 +485,7 @@ Task<Result<Bytes>> PieceStore::ReadFromDisk(PieceKey key) {
     if (piece == held_.end()) co_return cells;
     Held& held = piece->second;
     if (held.slot.segment != slot.segment || held.slot.offset != slot.offset) continue;
-    if (cells.ok() && std::exchange(held.damaged, false)) missing_.erase(key);
+    if (cells.ok() && std::exchange(held.damaged, false)) EraseMissing(key);
     // An intent is never fetched from a peer.
     if (cells.code() == Code::kDataLoss && held.committed != Version{} &&
         !std::exchange(held.damaged, true)) {
@@ -495,7 +493,7 @@ Task<Result<Bytes>> PieceStore::ReadFromDisk(PieceKey key) {
       ++counters_["damaged_blocks"];
       if (log_.SeatIn(held.shard) != nullptr &&
           held.committed > log_.state().shard(held.shard).archived_through) {
-        missing_[key] = {held.shard, held.committed, slot.size_bytes};
+        AddMissing(key, {held.shard, held.committed, slot.size_bytes});
       }
     }
     co_return cells;
@@ -531,7 +529,7 @@ std::optional<PieceKey> PieceStore::KeyAfter(const PieceKey& key) const {
 void PieceStore::Require(const PieceKey& key, const Need& need) {
   const auto piece = held_.find(key);
   if (piece == held_.end() || piece->second.damaged) {
-    missing_[key] = need;
+    AddMissing(key, need);
   } else if (piece->second.committed == Version{}) {
     MarkCommitted(piece, need.shard, need.version);
   }
@@ -542,15 +540,50 @@ void PieceStore::NoteSought(const PieceKey& key, bool found) {
   if (piece == missing_.end()) return;
   std::optional<MonotonicTime>& since = piece->second.sought_since;
   since = found ? std::nullopt : std::optional(since.value_or(Now()));
+  if (found) {
+    sought_.erase(key);
+  } else {
+    sought_.insert(key);
+  }
 }
 
-void PieceStore::ForgetNeeds(ShardId shard) {
-  absl::erase_if(missing_, [shard](const auto& piece) { return piece.second.shard == shard; });
+void PieceStore::ForgetNeeds(ShardId shard) { EraseMissingThrough(shard, kLatest); }
+
+void PieceStore::AddMissing(const PieceKey& key, const Need& need) {
+  const auto [piece, added] = missing_.try_emplace(key, need);
+  if (!added) Uncount(key, std::exchange(piece->second, need));
+  ++missing_in_shard_[need.shard];
+}
+
+void PieceStore::EraseMissing(const PieceKey& key) {
+  const auto piece = missing_.find(key);
+  if (piece == missing_.end()) return;
+  Uncount(key, piece->second);
+  missing_.erase(piece);
+}
+
+void PieceStore::EraseMissingThrough(ShardId shard, Version through) {
+  if (!missing_in_shard_.contains(shard)) return;
+  absl::erase_if(missing_, [&](const auto& piece) {
+    const bool goes = piece.second.shard == shard && piece.second.version <= through;
+    if (goes) Uncount(piece.first, piece.second);
+    return goes;
+  });
+}
+
+void PieceStore::Uncount(const PieceKey& key, const Need& need) {
+  sought_.erase(key);
+  if (--missing_in_shard_[need.shard] == 0) missing_in_shard_.erase(need.shard);
+}
+
+std::int64_t PieceStore::CountMissingInServed() const {
+  std::int64_t count = 0;
+  for (const auto& [shard, pieces] : missing_in_shard_) count += log_.Serves(shard) ? pieces : 0;
+  return count;
 }
 
 std::int64_t PieceStore::CountUncopied() const {
-  std::int64_t count = std::ranges::count_if(
-      missing_, [this](const auto& piece) { return log_.Serves(piece.second.shard); });
+  std::int64_t count = CountMissingInServed();
   for (const auto& [shard, pieces] : committed_in_shard_) {
     if (!probe_.trouble().ok() && log_.Serves(shard)) count += pieces;
   }
@@ -582,7 +615,7 @@ PieceStore::HeldMap::iterator PieceStore::AddIntent(const PieceKey& key, Journal
   } else if (piece->second.damaged && piece->second.slot.size_bytes == slot.size_bytes) {
     journal_.Release(std::exchange(piece->second.slot, slot));
     piece->second.damaged = false;
-    missing_.erase(key);
+    EraseMissing(key);
   } else {
     journal_.Release(slot);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
@@ -73,6 +74,10 @@ class PieceStore {
   void NoteSought(const PieceKey& key, bool found);
   void ForgetNeeds(ShardId shard);
   const absl::btree_map<PieceKey, Need>& missing() const { return missing_; }
+  // A node that joins may miss millions, so these two spare a walk over them. The first gives those
+  // with a `sought_since`, and the second counts those of the shards that it serves.
+  const absl::btree_set<PieceKey>& sought() const { return sought_; }
+  std::int64_t CountMissingInServed() const;
 
   // The committed pieces of the shards that it serves of which it has no readable copy.
   std::int64_t CountUncopied() const;
@@ -123,6 +128,10 @@ class PieceStore {
 
   Task<Status> AwaitRoom(WriteId id, std::int64_t bytes, std::int64_t leave_bytes);
   Status NoRoom() const;
+  void AddMissing(const PieceKey& key, const Need& need);
+  void EraseMissing(const PieceKey& key);
+  void EraseMissingThrough(ShardId shard, Version through);
+  void Uncount(const PieceKey& key, const Need& need);
   HeldMap::iterator AddIntent(const PieceKey& key, JournalSlot slot, Version staged_at);
   void EndIntent(HeldMap::const_iterator piece);
   void MarkCommitted(HeldMap::iterator piece, ShardId shard, Version version);
@@ -161,6 +170,8 @@ class PieceStore {
   HeldMap held_;
   absl::flat_hash_map<WriteId, int> intents_of_write_;  // Most commits have none here.
   absl::btree_map<PieceKey, Need> missing_;
+  absl::btree_set<PieceKey> sought_;
+  std::map<ShardId, std::int64_t> missing_in_shard_;
   std::map<ShardId, std::int64_t> committed_in_shard_;
   std::int64_t committed_pieces_ = 0;
   std::int64_t committed_bytes_ = 0;

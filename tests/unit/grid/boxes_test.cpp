@@ -120,6 +120,38 @@ TEST(Cuts, ListTheShardsOfTheirChunks) {
   }
 }
 
+TEST(Cuts, VisitEachChunkOfAShardOnce) {
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    SCOPED_TRACE(seed);
+    Draw draw(seed);
+    Layout layout = draw.AnyLayout();
+    layout.shard_count = draw.Between(1, 7);
+    layout.shard_offset = draw.Between(0, layout.shard_count - 1);
+    layout.slices = draw.Between(1, 3);
+    for (int dim = 0; dim < layout.rank; ++dim)
+      layout.shard_strides[dim] = draw.Between(0, layout.shard_count - 1);
+    const Cuts cuts(layout, draw.AnyBox());
+    std::multiset<std::pair<ShardId, ChunkKey>> expected;
+    for (std::int64_t i = 0; i < cuts.size(); ++i)
+      expected.emplace(layout.ShardOf(cuts.ChunkAt(i)), cuts.ChunkAt(i));
+    std::multiset<std::pair<ShardId, ChunkKey>> visited;
+    for (int number = 0; number <= layout.shard_count; ++number) {
+      const auto shard = static_cast<ShardId>(number);
+      cuts.ForEachIn(shard, [&](const ChunkKey& chunk) { visited.emplace(shard, chunk); });
+    }
+    ASSERT_EQ(visited, expected);
+  }
+}
+
+TEST(Cuts, LeapOverTheChunksOfOtherShards) {
+  constexpr std::int64_t kShards = 65'536;
+  const Layout layout{.rank = 1, .chunk_shape = {1}, .shard_strides = {1}, .shard_count = kShards};
+  const Cuts cuts(layout, {{0, std::int64_t{1} << 30}});  // A walk over them would take a minute.
+  std::int64_t visits = 0;
+  cuts.ForEachIn(ShardId{5}, [&](const ChunkKey& chunk) { visits += chunk.step % kShards == 5; });
+  EXPECT_EQ(visits, cuts.size() / kShards);
+}
+
 TEST(Cuts, SurviveTheLargestIndicesAndSteps) {
   const Layout layout{.rank = 3, .chunk_shape = {1 << 20, 1 << 20, 1 << 20}};
   const Range all{0, kMaxExtent};
