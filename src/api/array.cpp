@@ -21,8 +21,8 @@ Result<Transaction> WriteOf(const Array::State& array, const Box& box,
 
 std::optional<StreamBlock> TakeNow(ReadAhead& ahead, std::span<const Box> boxes,
                                    std::optional<std::int64_t> room_bytes,
-                                   const ReadOptions& options) {
-  const Testimony testimony = AskNow(ahead.QuestionFor(boxes, options));
+                                   const ReadOptions& options, Duration longest) {
+  const Testimony testimony = AskNow(ahead.QuestionFor(boxes, options), longest);
   return ahead.TakeNow(boxes, room_bytes, options, testimony, BootTime());
 }
 
@@ -53,12 +53,12 @@ Result<ReadInfo> Array::Read(const Box& box, std::span<std::byte> out, ReadOptio
 }
 
 std::optional<StreamBlock> Array::TakeReady(const Box& box, ReadOptions options) const {
-  return TakeNow(state_->ahead, {&box, 1}, std::nullopt, options);
+  return TakeNow(state_->ahead, {&box, 1}, std::nullopt, options, kBriefWait);
 }
 
 Result<ReadInfo> Array::Read(std::span<const Box> boxes, std::span<std::byte> out,
                              ReadOptions options) const {
-  if (auto block = TakeNow(state_->ahead, boxes, std::ssize(out), options))
+  if (auto block = TakeNow(state_->ahead, boxes, std::ssize(out), options, kBlockingWait))
     return Deliver(*std::move(block), out, options);
   const ReadAhead::Ticket ticket = state_->ahead.Claim(boxes, BootTime());
   const auto read = [&](Client& client) {

@@ -12,8 +12,8 @@
 namespace upwell {
 namespace {
 
-// Less than it may take to get Python's lock back from a busy thread.
-constexpr Duration kLongestWait = 2ms;
+// Time for three tries. The read then goes on asking from an event loop.
+constexpr int kWaitInRoundTrips = 8;
 
 // One reader uses it at a time.
 struct Asker {
@@ -21,9 +21,9 @@ struct Asker {
     UPWELL_CHECK(getentropy(&nonce, sizeof nonce) == 0, "the kernel gave no random bytes");
   }
 
-  Testimony Ask(const Question& question) {
+  Testimony Ask(const Question& question, Duration longest) {
     MonotonicTime now = BootTime();
-    const MonotonicTime end = now + kLongestWait;
+    const MonotonicTime end = now + longest;
     const MonotonicTime polls_until = gauge.Begin(now);
     Inquiry inquiry(question, socket, ++nonce, now);
     for (NotaryDatagram answer; !inquiry.done(); now = BootTime()) {
@@ -72,14 +72,14 @@ Guarded<Askers>* askers = new Guarded<Askers>();
 
 }  // namespace
 
-Testimony AskNow(const std::optional<Question>& question) {
-  if (!question || !question->panel->answers() ||
-      question->panel->round_trip.load() > kLongestWait * 3 / 4) {
-    return {};
-  }
+Testimony AskNow(const std::optional<Question>& question, Duration longest) {
+  if (!question || !question->panel->answers()) return {};
+  const Duration round_trip = question->panel->round_trip;
+  if (2 * round_trip > longest) return {};
   std::unique_ptr<Asker> asker = askers->With([](Askers& all) { return all.Take(); });
   if (!asker) return {};
-  const Testimony testimony = asker->Ask(*question);
+  const Testimony testimony =
+      asker->Ask(*question, std::clamp(kWaitInRoundTrips * round_trip, kBriefWait, longest));
   askers->With([&](Askers& all) { all.idle.push_back(std::move(asker)); });
   return testimony;
 }

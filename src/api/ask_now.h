@@ -7,8 +7,12 @@
 
 namespace upwell {
 
-// Blocks so briefly that the caller may keep Python's lock. Gives no testimony without a question,
-// or if the panel is silent, far away or late.
-Testimony AskNow(const std::optional<Question>& question);
+// Less than it may take to get Python's lock back from a busy thread, so the caller may keep that.
+inline constexpr Duration kBriefWait = 2ms;
+// For a caller that may block, and need not look for interrupts so soon.
+inline constexpr Duration kBlockingWait = 50ms;
+
+// Gives no testimony without a question, or if the panel is silent, late or too far away.
+Testimony AskNow(const std::optional<Question>& question, Duration longest = kBriefWait);
 
 }  // namespace upwell

@@ -10,6 +10,12 @@ namespace {
 constexpr std::size_t kMaxBatchBlocks = 8;
 constexpr std::int64_t kMaxBatchBytes = 2 * kMiB;
 
+std::optional<Stream::Block> TakeNextNow(ReadAhead& ahead, FreshShape shape,
+                                         std::span<const Box> boxes, Duration longest) {
+  const Testimony testimony = AskNow(ahead.QuestionFor(boxes, shape), longest);
+  return ahead.TakeNextNow(shape, testimony, BootTime(), boxes);
+}
+
 }  // namespace
 
 struct Stream::State {
@@ -31,7 +37,8 @@ Status Stream::Declare(std::span<const Box> boxes, std::size_t boxes_per_block) 
 }
 
 Result<Stream::Block> Stream::Take(std::span<const Box> boxes, FreshShape shape) const {
-  if (auto block = TakeReady(shape, boxes)) return *std::move(block);
+  if (auto block = TakeNextNow(state_->ahead, shape, boxes, kBlockingWait))
+    return *std::move(block);
   UPWELL_LET(ticket, state_->ahead.ClaimNext(BootTime(), boxes));
   const Cluster::State& cluster = *state_->array->cluster;
   const auto take = [&](Client& client) { return state_->ahead.Take(client, ticket, shape); };
@@ -39,8 +46,7 @@ Result<Stream::Block> Stream::Take(std::span<const Box> boxes, FreshShape shape)
 }
 
 std::optional<Stream::Block> Stream::TakeReady(FreshShape shape, std::span<const Box> boxes) const {
-  const Testimony testimony = AskNow(state_->ahead.QuestionFor(boxes, shape));
-  return state_->ahead.TakeNextNow(shape, testimony, BootTime(), boxes);
+  return TakeNextNow(state_->ahead, shape, boxes, kBriefWait);
 }
 
 Result<std::vector<Stream::Block>> Stream::TakeArrived() const {

@@ -21,6 +21,11 @@ constexpr int kProbeAfterSeconds = 10;
 // When thousands of ranks connect at once, some first packets are lost. The kernel waits a second
 // before it sends those again, but only this long for any other packet.
 constexpr Duration kRedialAfter = 200ms;
+// A lone packet that is lost, as a request is, would otherwise be sent again only after 200 ms.
+// The kernel adds the round trip that it measures. It takes no less than two of its ticks, which
+// may last 10 ms, and before Linux 6.15 it refuses the option.
+constexpr int kTcpRtoMinUs = 45;  // The option's number.
+constexpr int kLeastResendUs = 20'000;
 constexpr int kBacklog = 65'535;
 
 // Accepted sockets inherit these options from their listener.
@@ -38,6 +43,7 @@ Fd MakeSocket(const addrinfo& endpoint) {
   set(IPPROTO_TCP, TCP_KEEPIDLE, kProbeAfterSeconds);
   set(IPPROTO_TCP, TCP_KEEPINTVL, kProbeAfterSeconds / 2);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, kDeadAfterMs);
+  set(IPPROTO_TCP, kTcpRtoMinUs, kLeastResendUs);
   return fd;
 }
 

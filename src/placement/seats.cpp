@@ -15,7 +15,7 @@ bool HasOneMachine(const LogState& state, NodeId any) {
 
 }  // namespace
 
-std::vector<pb::Notary> ChooseNotaries(const LogState& state, const std::set<std::uint64_t>& deaf) {
+pb::Panel ChoosePanel(const LogState& state, int most_spares, const std::set<std::uint64_t>& deaf) {
   std::vector<const pb::Register*> willing;
   for (const auto& [id, node] : state.nodes) {
     if (state.InGoodStanding(node.member) && !node.draining && node.registration.has_notary() &&
@@ -34,20 +34,32 @@ std::vector<pb::Notary> ChooseNotaries(const LogState& state, const std::set<std
                       !node->notary().beside_etcd(), !sits);
   };
   const std::size_t wanted = Sabotaged("two-notaries") ? 2 : VotersFor(state.copies());
-  while (chosen.size() < wanted && !willing.empty()) {
+  // A spare must not let one machine, kernel or rack be all that a reader needs, unless one is.
+  const auto is_unfit_spare = [&](const pb::Register* node) {
+    const auto crowds = [&](auto name, int most) {
+      return sharing(node, name) >= most && sharing(node, name) < std::ssize(chosen);
+    };
+    return HasOneMachine(state, NodeId{node->node()}) || crowds(&pb::Register::boot_id, 1) ||
+           crowds(&pb::Register::rack, 2);
+  };
+  const std::size_t most = wanted + (state.level >= Level::kRelease07 ? most_spares : 0);
+  while (chosen.size() < most && !willing.empty()) {
     const NodeId best{chosen.emplace_back(std::ranges::min(willing, {}, drawbacks))->node()};
     const bool may_share = HasOneMachine(state, best);
     std::erase_if(willing, [&](const pb::Register* node) {
       const NodeId id{node->node()};
-      return id == best || (!may_share && state.ShareMachine(id, best));
+      return id == best || (!may_share && state.ShareMachine(id, best)) ||
+             (chosen.size() >= wanted && is_unfit_spare(node));
     });
   }
   if (chosen.size() < 2) return {};
   std::ranges::sort(chosen, {}, &pb::Register::node);
-  std::vector<pb::Notary> seats;
-  seats.reserve(chosen.size());
-  for (const pb::Register* node : chosen) seats.emplace_back(node->notary()).set_node(node->node());
-  return seats;
+  pb::Panel panel;
+  for (const pb::Register* node : chosen)
+    (*panel.add_seats() = node->notary()).set_node(node->node());
+  panel.set_spares(chosen.size() - std::min(chosen.size(), wanted));
+  panel.set_unanimous(state.level >= Level::kRelease06);
+  return panel;
 }
 
 }  // namespace upwell

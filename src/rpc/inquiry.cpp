@@ -30,23 +30,26 @@ MonotonicTime Inquiry::Send(MonotonicTime now) {
   datagram.Seal(panel_.card.key());
   sent_.push_back(now);
   socket_.Send(panel_.endpoints, datagram.bytes());
-  return send_at_ = now + std::max({kLeastResendGap, 2 * panel_.round_trip.load(), now - began_});
+  const Duration late = panel_.round_trip.load() * 3 / 2;
+  return send_at_ = now + std::max({kLeastResendGap, late, now - began_});
 }
 
 void Inquiry::Hear(const NotaryDatagram& answer, MonotonicTime now) {
   const pb::PanelCard& card = panel_.card;
   const std::size_t of_try = answer.nonce >> kTryShift;
+  const auto lists = [&](const auto& seats) {
+    return std::ranges::count(seats, answer.token, &pb::PanelCard::Seat::token) > 0;
+  };
   if (done() || FirstNonce(answer.nonce) != asked_.nonce || of_try >= sent_.size() ||
       std::ranges::count(heard_, answer.token) > 0 ||
-      std::ranges::count(card.seats(), answer.token, &pb::PanelCard::Seat::token) == 0 ||
-      !answer.IsSealed(card.key())) {
+      (!lists(card.seats()) && !lists(card.spares())) || !answer.IsSealed(card.key())) {
     return;
   }
   heard_.push_back(answer.token);
   testimony_.mark = std::max(testimony_.mark, answer.mark);
   testimony_.straggler = 0;
   for (const pb::PanelCard::Seat& seat : card.seats()) {
-    if (std::ssize(heard_) + 1 == card.seats_size() &&
+    if (card.spares().empty() && std::ssize(heard_) + 1 == card.seats_size() &&
         std::ranges::count(heard_, seat.token()) == 0)
       testimony_.straggler = seat.token();
   }

@@ -14,7 +14,7 @@ namespace upwell {
 
 // A panel as one process reaches it. Shared between threads.
 struct Panel {
-  // Whether every seat answered when it was last asked. If not, no read waits for it.
+  // Whether enough seats answered when it was last asked. If not, no read waits for it.
   bool answers() const { return round_trip.load() != Duration{}; }
 
   pb::PanelCard card;
@@ -29,16 +29,16 @@ struct Question {
   Sketch chunks = {};
 };
 
-// What the whole panel said of one array's chunks.
+// What a bench of the panel said of one array's chunks.
 struct Testimony {
   // Whether those of the chunks whose steps were settled at `version`, when the log named the panel
   // `of`, were still the same when the question was put.
   bool Confirms(std::uint64_t of, Version version, const Sketch& wanted) const;
 
-  std::uint64_t panel = 0;  // Zero until every seat has answered.
+  std::uint64_t panel = 0;  // Zero until enough seats have answered.
   Version mark{};
   Sketch chunks = {};
-  std::uint64_t straggler = 0;  // Its token, while just one seat has yet to answer.
+  std::uint64_t straggler = 0;  // Its token, while just one seat of all has yet to answer.
 };
 
 // Reads no clock. Times say only when to send again.

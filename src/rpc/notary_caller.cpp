@@ -7,12 +7,14 @@
 namespace upwell {
 namespace {
 
-// Time for three or four tries. After that, a node or a barrier is the better bet.
+// Time for four or five tries. After that, a node or a barrier is the better bet.
 constexpr Duration kLeastPatience = 8ms;
 constexpr Duration kMostPatience = 200ms;
-constexpr int kPatienceInRoundTrips = 8;
+constexpr int kPatienceInRoundTrips = 24;
 constexpr Duration kTrialTime = 1s;
-// For the last seat, once all others have answered.
+// For the last seat, once all others have answered. It may have failed, but first gets two more
+// tries.
+constexpr int kGraceInRoundTrips = 4;
 constexpr Duration kLeastGrace = 1500us;
 constexpr Duration kStragglerTrialGap = 50ms;
 constexpr Duration kUsefulAnswerTime = 2 * kLeastPatience;  // A barrier seldom takes longer.
@@ -23,8 +25,10 @@ constexpr Duration kLocateTime = 500ms;
 
 Task<std::shared_ptr<const Panel>> NotaryCaller::Find(pb::PanelCard card) {
   std::vector<Task<std::optional<std::vector<Endpoint>>>> searches;
-  for (const pb::PanelCard::Seat& seat : card.seats())
-    searches.push_back(Within(Now() + kLocateTime, runtime_.datagrams().Locate(seat.address())));
+  for (const auto* seats : {&card.seats(), &card.spares()}) {
+    for (const pb::PanelCard::Seat& seat : *seats)
+      searches.push_back(Within(Now() + kLocateTime, runtime_.datagrams().Locate(seat.address())));
+  }
   const auto panel = std::make_shared<Panel>();
   for (const auto& found : co_await WhenAll(std::move(searches))) {
     if (found) panel->endpoints.insert(panel->endpoints.end(), found->begin(), found->end());
@@ -38,7 +42,7 @@ Task<Testimony> NotaryCaller::Ask(Question question, Duration other_way) {
   if (round_trip == Duration{}) co_return Testimony{};
   const Testimony testimony = co_await Inquire(
       question, std::clamp(kPatienceInRoundTrips * round_trip, kLeastPatience, kMostPatience),
-      std::max({kLeastGrace, 2 * round_trip, other_way / 2}));
+      std::max({kLeastGrace, kGraceInRoundTrips * round_trip, other_way / 2}));
   if (testimony.panel == 0) question.panel->round_trip = Duration{};
   co_return testimony;
 }

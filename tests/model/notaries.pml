@@ -10,6 +10,7 @@
  * Real notaries raise more marks: they merge them, and get notes beyond the quorum and for batches
  * that are given up. That can only turn more reads away.
  * With MAJORITY, the panels are those of level 5, which serve until an upgrade is over.
+ * With SPARES, a panel of all four nodes has that many spare seats.
  * Each BUG_ name plants one bug. BATCHES and RESTARTS bound a run.
  */
 #define NODES 4
@@ -21,14 +22,28 @@
 #define MAJORITY
 #endif
 
+#if defined(BUG_note_no_spare) || defined(BUG_hear_less_than_a_bench)
+#define SPARES 1
+#endif
+
+#ifdef SPARES
+#define FIRST_PANEL 15
+#else
+#define FIRST_PANEL 7
+#define SPARES 0
+#endif
+#define SPARE(seats) ((seats == 15) * SPARES)
+
 /* As in src/log/state/panel.h. */
 #if defined(MAJORITY) && !defined(BUG_note_at_one_of_a_majority_panel)
 #define NOTE_QUORUM(seats) ((COUNT(seats) + 1) / 2)
-#else
+#elif defined(BUG_note_no_spare)
 #define NOTE_QUORUM(seats) (seats != 0)
+#else
+#define NOTE_QUORUM(seats) ((seats != 0) + SPARE(seats))
 #endif
 
-/* A reader needs every seat. */
+/* A reader needs all but the spare seats, whichever those are. */
 #if defined(BUG_hear_one_of_a_majority_panel)
 #define HEARS_ENOUGH(clear, seats) (COUNT(clear) >= (COUNT(seats) == 2 -> 2 : 1))
 #elif defined(MAJORITY) || defined(BUG_hear_two_of_three)
@@ -37,8 +52,10 @@
 #define HEARS_ENOUGH(clear, seats) (clear != 0 && (clear == seats || COUNT(seats) == 2))
 #elif defined(BUG_trust_an_empty_panel)
 #define HEARS_ENOUGH(clear, seats) (clear == seats)
+#elif defined(BUG_hear_less_than_a_bench)
+#define HEARS_ENOUGH(clear, seats) (clear != 0 && COUNT(clear) >= COUNT(seats) - 2 * SPARE(seats))
 #else
-#define HEARS_ENOUGH(clear, seats) (clear != 0 && clear == seats)
+#define HEARS_ENOUGH(clear, seats) (clear != 0 && COUNT(clear) >= COUNT(seats) - SPARE(seats))
 #endif
 
 mtype = { WRITE, UNSETTLE, PANEL, ENDED };
@@ -94,7 +111,7 @@ inline choose_record() {
 #endif
   :: kind = PANEL;
      /* No panel, and one of each size that keeps a majority of the first, and that does not. */
-     if :: next.seats = 0 :: next.seats = 3 :: next.seats = 12 :: next.seats = 7 :: next.seats = 14 fi;
+     if :: next.seats = 0 :: next.seats = 3 :: next.seats = 12 :: next.seats = FIRST_PANEL :: next.seats = 14 fi;
      for (n : 0 .. NODES - 1) {
 #ifdef BUG_seat_a_token_before_it_is_drawn
        next.token[n] = HAS(next.seats, n) * (token[n] + (n == 0))
@@ -262,7 +279,7 @@ end_read:
 
 init {
   atomic {
-    if :: panel.seats = 0 :: panel.seats = 3 :: panel.seats = 7 fi;
+    if :: panel.seats = 0 :: panel.seats = 3 :: panel.seats = FIRST_PANEL fi;
     if :: settled = 0 :: settled = 1 :: settled = 3 fi;
     run appender(); run rival(); run restarts(); run reader()
   }

@@ -38,7 +38,7 @@ def broken_assertion(model, directory, *names, is_long=False):
 
 
 @pytest.mark.parametrize(("batches", "restarts"), [(3, 1), (2, 2)])
-@pytest.mark.parametrize("panels", ["UNANIMOUS", "MAJORITY"])
+@pytest.mark.parametrize("panels", ["UNANIMOUS", "MAJORITY", "SPARES=1", "SPARES=2"])
 def test_no_read_is_stale(tmp_path, panels, batches, restarts):
     bounds = f"BATCHES={batches}", f"RESTARTS={restarts}"
     assert broken_assertion(NOTARIES, tmp_path, panels, *bounds, is_long=True) is None

@@ -11,11 +11,12 @@ namespace upwell::sim {
 
 inline bool IsNote(const Message& message) { return message.Calls<NoteMethod>(); }
 
-// `others` are the notaries but for the committer, which is one of the three if it `sits`.
+// `others` are the notaries but for the committer, which is one of them if it `sits`. The panel is
+// one bench of three, as on three machines, unless it has `spares`.
 struct Court : Stage {
   explicit Court(const NodeOptions& options = Scenario::Nodes(7), const std::string& token = "",
-                 std::uint64_t seed = 1, bool sits = true)
-      : Stage(options, token, "reader", seed) {
+                 std::uint64_t seed = 1, bool sits = true, int spares = 0)
+      : Stage(Scenario::WithSpareNotaries(options, spares), token, "reader", seed) {
     world.RunFor(2 * options.failure_timeout);  // Nodes shun peers that failed them at the start.
     while (std::ranges::count(others = scenario.Notaries(), committer) != (sits ? 1 : 0)) {
       for (const Machine& machine : scenario.cluster.machines) {
@@ -30,7 +31,7 @@ struct Court : Stage {
       committer = &scenario.Committer();
     }
     std::erase(others, committer);
-    UPWELL_CHECK(others.size() == (sits ? 2 : 3));
+    UPWELL_CHECK(others.size() == (sits ? 2U : 3U) + spares);
     admin.SetCombines(false);
   }
 

@@ -47,6 +47,11 @@ NodeOptions Scenario::Nodes(int count) {
   return {.memory_bytes = kMiB, .disk_bytes = 4 * kMiB, .founders = count, .shards = count};
 }
 
+NodeOptions Scenario::WithSpareNotaries(NodeOptions options, int spares) {
+  options.limits.spare_notaries = spares;
+  return options;
+}
+
 Scenario::Scenario(const NodeOptions& options, std::uint64_t seed, const ArraySpec& spec,
                    const pb::Batch* first_batch)
     : world(seed),

@@ -36,6 +36,7 @@ struct Message {
 class Scenario {
  public:
   static NodeOptions Nodes(int count);
+  static NodeOptions WithSpareNotaries(NodeOptions options, int spares);
   static ArraySpec Tiles();
 
   // Returns once the cluster is whole and every cell has been written. The log begins with

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
-from generators.sizes import SIZES
+from generators.sizes import SIZES, Size
 from support.command import Json
 
 from scorecard import replays
@@ -14,6 +14,9 @@ from scorecard.row import FAILED_CALLS, Figure, Results, Row, Trial
 
 # An eighth of Brinewater's nodes, jobs and ranks, with half the steps.
 SIZE = replace(SIZES["eighth"], memory_mib=256, steps=96, think_ms=2000, forecast_ms=36_000)
+# So few that they seldom wait for this one machine's cores, which would hide the network's part.
+DISTANT = Size(6, 192, 400, 256, 512, 64, 100, (4, 6), 2000, 128, 45_000, on_disk=True)
+ROUND_TRIP_MS = 2
 LINK_MBIT_S = 1040
 CHOKED_MBIT_S = 100
 FAULT_AT_S, FIRST_WINDOW_AFTER_S = 17, 20
@@ -56,6 +59,32 @@ def choked(choose: Callable[[Rig], str], trial: Trial) -> Results:
     return {"stall": 100 * max(after), "failed calls": run["failed_ops"]}
 
 
+def distant(lost_share: float, trial: Trial) -> Results:
+    """A round trip takes 2 ms, and the nodes lose that share of the packets that they send."""
+    rig = Rig(trial.work, DISTANT.nodes, 3, "--memory=192MiB", "--disk=1GiB", etcd_members=3)
+
+    def meanwhile(_start: float) -> None:
+        for host in rig.nodes + rig.clients:
+            rig.delay(host, ROUND_TRIP_MS / 2, lost_share if host in rig.nodes else 0)
+
+    run = replays.spread(rig, replays.write_workload(trial, "forecast", DISTANT), meanwhile)
+    return {
+        "stall": 100 * run["stall_share"],
+        "99th centile": run["wait_ms"]["p99"],
+        "step": run["step_ms"]["p50"] / 1000,
+        "failed calls": run["failed_ops"],
+    }
+
+
+def distant_figures(stall: float, slow_ms: float | None) -> tuple[Figure, ...]:
+    return (
+        Figure("stall", "%", limit=100 * ROUND_TRIP_MS / DISTANT.think_ms, at_most=stall),
+        Figure("99th centile", "ms", limit=ROUND_TRIP_MS, at_most=slow_ms),
+        Figure("step", "s"),
+        FAILED_CALLS,
+    )
+
+
 def figures(stall: float | None, longest_s: float | None) -> tuple[Figure, ...]:
     return (
         Figure("stall", "%", at_most=stall),
@@ -72,6 +101,8 @@ ROWS = [
     Row("load/calm", partial(paced, 1), figures(0.04, 1), on_request=True),
     Row("load/pace-2", partial(paced, 2), figures(0.1, 1)),
     Row("load/pace-6", partial(paced, 6), figures(None, None)),
+    Row("load/distant", partial(distant, 0), distant_figures(0.16, 10)),
+    Row("load/lossy", partial(distant, 0.005), distant_figures(0.25, None)),
     Row("load/choked-node", partial(choked, lambda rig: rig.nodes[-1]), CHOKED, on_request=True),
     Row("load/choked-etcd-leader", partial(choked, Rig.etcd_leader), CHOKED),
 ]

@@ -4,8 +4,16 @@
 
 namespace upwell {
 
+int BenchSize(const pb::Panel& panel) {
+  return panel.seats_size() - static_cast<int>(panel.spares());
+}
+
+int BenchQuorum(const pb::Panel& panel) {
+  return panel.unanimous() ? std::min(BenchSize(panel), 1) : (BenchSize(panel) + 1) / 2;
+}
+
 int NoteQuorum(const pb::Panel& panel) {
-  return panel.unanimous() ? std::min(panel.seats_size(), 1) : (panel.seats_size() + 1) / 2;
+  return BenchQuorum(panel) + static_cast<int>(panel.spares());
 }
 
 bool SeatRuns(const LogState& state, const pb::Notary& seat) {
@@ -20,7 +28,11 @@ Status SeatPanel(LogState& state, const pb::Panel& panel) {
     if (!SeatRuns(state, seat) || !tokens.insert(seat.token()).second)
       return {Code::kOutdated, "a notary of the new panel does not run"};
   }
+  if (state.level >= Level::kRelease07 && panel.spares() > 0 &&
+      std::cmp_greater_equal(panel.spares(), panel.seats_size()))
+    return {Code::kInvalidArgument, "a reader of the new panel would need no seat"};
   state.panel = panel;
+  if (state.level < Level::kRelease07) state.panel.clear_spares();
   state.panel.set_since(Raw(state.version));
   return {};
 }

@@ -5,7 +5,10 @@
 
 namespace upwell {
 
-// How many seats must have a note. A reader needs every seat, but one of 0.5.0 only a majority.
+// How many seats a reader needs. Any that many are a bench. A reader of 0.5.0 needs only most.
+int BenchSize(const pb::Panel& panel);
+// How many seats of each bench must have a note, and how many of the whole panel that takes.
+int BenchQuorum(const pb::Panel& panel);
 int NoteQuorum(const pb::Panel& panel);
 
 // Whether its node is in good standing, and has not restarted since.

@@ -55,19 +55,18 @@ Task<bool> PanelKeeper::Tend() {
       (void)co_await Dismiss(notes_.with_new_heirs());
     if (!(co_await notes_.Check()).ok()) co_return false;
   }
-  const std::vector<pb::Notary> seats = ChooseNotaries(log_.state(), seat_watch_.deaf());
-  const bool unanimous = log_.state().level >= Level::kRelease06;
+  pb::Panel panel = ChoosePanel(log_.state(), options_.limits.spare_notaries, seat_watch_.deaf());
+  const auto& seats = panel.seats();
   const auto stays = [](const pb::Notary& chosen, const pb::Notary& seated) {
     return chosen.token() == seated.token() && !seated.ended();
   };
-  if (!seated_panel.dismissed() && (seats.empty() || seated_panel.unanimous() == unanimous) &&
+  if (!seated_panel.dismissed() && seated_panel.spares() == panel.spares() &&
+      (seats.empty() || seated_panel.unanimous() == panel.unanimous()) &&
       std::ranges::equal(seats, seated_panel.seats(), stays))
     co_return true;
-  pb::Record record;
-  pb::Panel& panel = *record.mutable_panel();
-  panel.mutable_seats()->Assign(seats.begin(), seats.end());
-  panel.set_unanimous(unanimous);
   panel.set_id(seats.empty() ? 0 : runtime_.Random() | 1U);
+  pb::Record record;
+  *record.mutable_panel() = panel;
   if (!(co_await notes_.Check()).ok()) co_return false;
   if (!co_await notes_.AllAnswer(panel) || !log_.IsCommitter()) co_return false;
   const Result<Outcome> outcome = co_await appender_.Append(std::move(record));

@@ -7,6 +7,7 @@
 #include "base/sabotage.h"
 #include "base/status.h"
 #include "log/apply/disturbance.h"
+#include "log/state/panel.h"
 
 namespace upwell {
 namespace {
@@ -82,7 +83,7 @@ pb::PanelCard Notary::MakeCard(const pb::Panel& panel) const {
   pb::PanelCard card;
   card.set_id(panel.id());
   for (const pb::Notary& notary : panel.seats()) {
-    pb::PanelCard::Seat& seat = *card.add_seats();
+    auto& seat = card.seats_size() < BenchSize(panel) ? *card.add_seats() : *card.add_spares();
     seat.set_token(notary.token());
     seat.set_address(state.AddressOf(NodeId{notary.node()}));
   }

@@ -51,33 +51,53 @@ bool Notes::PanelHasFaded() {
   return Now() >= faded_at_;
 }
 
+Notes::Tally Notes::Tally::operator+(const Tally& other) const {
+  return {sure + other.sure, successors + other.successors, words + other.words,
+          heirs + other.heirs, awaited + other.awaited};
+}
+
+bool Notes::Tally::SufficesWithAny(int more, std::span<const Tally> rest, const pb::Panel& panel,
+                                   bool has_faded) const {
+  if (more == 0) return Suffices(panel, has_faded);
+  return more > std::ssize(rest) ||
+         ((*this + rest.front()).SufficesWithAny(more - 1, rest.subspan(1), panel, has_faded) &&
+          (Sabotaged("note-at-one-bench") ||
+           SufficesWithAny(more, rest.subspan(1), panel, has_faded)));
+}
+
 // A notary that has ended misleads no reader, so it is as good as one that has the note. A
 // successor may run in a clone of its machine's memory, and a word may be false. Those count once
 // the panel has faded, which it has if a single seat's clock has run.
 bool Notes::Tally::Suffices(const pb::Panel& panel, bool has_faded) const {
   // A machine that goes back with its memory forgets a note, so half of the seats get it if they
   // run.
-  const int quorum = awaited > 0 ? (panel.seats_size() + 1) / 2 : NoteQuorum(panel);
+  const int seats = BenchSize(panel);
+  const int quorum = awaited > 0 ? (seats + 1) / 2 : BenchQuorum(panel);
   if (sure > 0 && Sabotaged("note-at-one-notary")) return true;
   const int proofs = sure + successors;
-  if ((sure > 0 && proofs >= quorum) || proofs == panel.seats_size()) return true;
+  if ((sure > 0 && proofs >= quorum) || proofs == seats) return true;
   // A machine often stays down after a power cut, so it also does if half have rebooted.
   // A notary of 0.6.0 has no `home` to tell a reboot from a clone by, so there it takes most.
   const bool knows_homes = std::ranges::count(panel.seats(), 0U, &pb::Notary::home) == 0;
   const bool has_heirs =
-      2 * heirs >= panel.seats_size() + (knows_homes ? 0 : 1) && !Sabotaged("wait-for-all-heirs");
+      2 * heirs >= seats + (knows_homes ? 0 : 1) && !Sabotaged("wait-for-all-heirs");
   return has_faded && proofs + words >= quorum &&
-         (proofs > 0 || words == panel.seats_size() || has_heirs || Sabotaged("take-one-word"));
+         (proofs > 0 || words == seats || has_heirs || Sabotaged("take-one-word"));
 }
 
 Task<Status> Notes::Deliver(pb::NoteRequest note) {
   const pb::Panel panel = log_.state().panel;
   const bool has_faded = PanelHasFaded();
-  Tally tally;
+  std::vector<Tally> tallies(panel.seats_size());
+  // A reader believes the first bench that has answered.
+  const auto suffices = [&](bool faded) {
+    return Tally().SufficesWithAny(BenchSize(panel), tallies, panel, faded);
+  };
+  std::vector<pb::Notary> unheard;
   int under_way = 0;
   std::vector<std::uint64_t> with_new_heirs;
   Signal answered;
-  const auto tell = [&](const pb::Notary& seat, int runs) -> Task<> {
+  const auto tell = [&](const pb::Notary& seat, Tally& tally) -> Task<> {
     const auto answer = co_await Tell(seat, note);
     if (answer.ok() && answer->from() != pb::NoteResponse::HEIR && seat.has_heir()) --tally.words;
     if (answer.ok() && answer->from() == pb::NoteResponse::NOTARY) {
@@ -91,35 +111,35 @@ Task<Status> Notes::Deliver(pb::NoteRequest note) {
         with_new_heirs.push_back(seat.token());
       }
     } else if (!seat.has_heir()) {
-      tally.unheard.push_back(seat);
+      unheard.push_back(seat);
     }
     --under_way;
-    if (answer.ok()) tally.awaited -= runs;
+    if (answer.ok()) tally.awaited = 0;
     answered.NotifyAll();
   };
   Scope calls;
-  for (const pb::Notary& seat : panel.seats()) {
+  for (std::size_t i = 0; const pb::Notary& seat : panel.seats()) {
+    Tally& tally = tallies[i++];
     if (seat.ended()) {
       ++tally.sure;
     } else {
       if (seat.has_heir()) ++tally.words;
-      const int runs = SeatRuns(log_.state(), seat) ? 1 : 0;
       ++under_way;
-      tally.awaited += runs;
-      calls.Spawn(tell(seat, runs));
+      tally.awaited = SeatRuns(log_.state(), seat) ? 1 : 0;
+      calls.Spawn(tell(seat, tally));
     }
   }
-  while (!tally.Suffices(panel, has_faded) && under_way > 0) co_await answered.Wait();
+  while (!suffices(has_faded) && under_way > 0) co_await answered.Wait();
   with_new_heirs_ = with_new_heirs;
-  if (tally.Suffices(panel, has_faded)) co_return trouble_ = {};
-  if (tally.Suffices(panel, true)) {
+  if (suffices(has_faded)) co_return trouble_ = {};
+  if (suffices(true)) {
     troubled_since_ = MonotonicTime::min();  // No return of a node will end it sooner.
     co_return trouble_ = {Code::kUnavailable,
                           "overwrites, drops, deletions and revocations wait a few seconds, until "
                           "the notaries from before a reboot have surely fallen silent"};
   }
   if (trouble_.ok()) troubled_since_ = Now();
-  co_return trouble_ = ExplainSilence(tally.unheard);
+  co_return trouble_ = ExplainSilence(unheard);
 }
 
 Status Notes::ExplainSilence(const std::vector<pb::Notary>& unheard) const {

@@ -42,14 +42,18 @@ class Notes {
  private:
   // What has come of a note, by seats.
   struct Tally {
+    Tally operator+(const Tally& other) const;
+    // Requires the tally of one bench.
     bool Suffices(const pb::Panel& panel, bool has_faded) const;
+    // Whether it suffices with each choice of `more` of the seats `rest`.
+    bool SufficesWithAny(int more, std::span<const Tally> rest, const pb::Panel& panel,
+                         bool has_faded) const;
 
     int sure = 0;  // It has the note, or has logged its own end.
     int successors = 0;
     int words = 0;    // An heir or an operator says that it has ended.
     int heirs = 0;    // Of those, the heirs that have just answered.
     int awaited = 0;  // It runs, for all that the log knows, and has not answered.
-    std::vector<pb::Notary> unheard;
   };
 
   // Whether the log's panel is dismissed, and has had time to fall silent since this first saw so.

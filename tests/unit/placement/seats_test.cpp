@@ -36,9 +36,8 @@ class PanelSeats : public testing::Test {
   }
   pb::Record Proposal() {
     pb::Record record;
+    *record.mutable_panel() = ChoosePanel(log_.state(), most_spares_);
     record.mutable_panel()->set_id(Raw(log_.state().version));
-    for (const pb::Notary& seat : ChooseNotaries(log_.state()))
-      *record.mutable_panel()->add_seats() = seat;
     return record;
   }
   // Gives the nodes of the new panel.
@@ -50,6 +49,7 @@ class PanelSeats : public testing::Test {
   }
 
   TestLog log_{1};
+  int most_spares_ = 0;
 };
 
 TEST_F(PanelSeats, AreNoneTwoOrThree) {
@@ -103,11 +103,43 @@ TEST_F(PanelSeats, MoveToTheMachinesOfEtcd) {
   EXPECT_THAT(Reseat(), ElementsAre(1, 2, 4));
 }
 
+TEST_F(PanelSeats, HaveSparesOnFurtherMachines) {
+  most_spares_ = 2;
+  StartAll("aaaaaa", &pb::Register::mutable_machine);
+  EXPECT_THAT(Reseat(), ElementsAre(1, 2, 3));
+  StartAll("abcdda", &pb::Register::mutable_machine);
+  EXPECT_THAT(Reseat(), ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(BenchSize(log_.state().panel), 3);
+  StartAll("abcdef", &pb::Register::mutable_machine);
+  EXPECT_THAT(Reseat(), ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_EQ(BenchSize(log_.state().panel), 3);
+}
+
+TEST_F(PanelSeats, HaveNoSpareThatLeavesABenchToOneRackOrKernel) {
+  most_spares_ = 2;
+  StartAll("xxxyyy", &pb::Register::mutable_rack);
+  EXPECT_THAT(Reseat(), ElementsAre(1, 2, 4, 5));
+  StartAll("xxxyyz", &pb::Register::mutable_boot_id);
+  EXPECT_THAT(Reseat(), ElementsAre(1, 4, 6));
+  for (const auto name : {&pb::Register::mutable_rack, &pb::Register::mutable_boot_id}) {
+    StartAll("xxxxxx", name);
+    EXPECT_THAT(Reseat(), ElementsAre(1, 2, 3, 4, 5));
+  }
+}
+
+TEST_F(PanelSeats, CannotAllBeSpare) {
+  StartAll("abc", &pb::Register::mutable_machine);
+  pb::Record proposal = Proposal();
+  proposal.mutable_panel()->set_spares(3);
+  EXPECT_EQ(log_.Append(proposal).code(), Code::kInvalidArgument);
+}
+
 // Or else the committer would change the panel for ever.
 TEST_F(PanelSeats, ComeToRestInAnyCluster) {
   std::mt19937 random(1);
   const auto any = [&](int choices) { return std::string(random() % choices, 'a'); };
-  for (int i = 0; i < 3000; ++i) {
+  for (int i = 0; i < 6000; ++i) {
+    most_spares_ = i < 3000 ? 0 : 2;
     Start(1 + static_cast<int>(random() % 7), [&](pb::Register& node) {
       node.set_machine(any(5));
       node.set_boot_id(any(4));
@@ -140,6 +172,11 @@ TEST(Quorums, OfReadsAndNotesAlwaysMeet) {
     for (const bool unanimous : {false, true}) {
       panel.set_unanimous(unanimous);
       EXPECT_GT((unanimous ? seats : seats / 2 + 1) + NoteQuorum(panel), seats);
+    }
+    pb::Panel spared = panel;
+    for (int spares = 1; spares < seats; ++spares) {
+      spared.set_spares(spares);
+      EXPECT_GT(BenchSize(spared) + NoteQuorum(spared), seats);
     }
   }
 }

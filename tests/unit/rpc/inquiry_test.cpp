@@ -34,7 +34,8 @@ class InquiryTest : public testing::Test, private DatagramSocket {
   }
 
   std::vector<NotaryDatagram> sent_;
-  const Question question_{MakePanel(), ArrayId{9}, kSteps};
+  const std::shared_ptr<Panel> panel_ = MakePanel();
+  const Question question_{panel_, ArrayId{9}, kSteps};
   Inquiry inquiry_{question_, *this, /*nonce=*/1000, {}};
 
  private:
@@ -57,6 +58,13 @@ TEST_F(InquiryTest, TheWholePanelConfirmsOnlyItsPanelAndStepsFromItsHighestMarkO
   EXPECT_FALSE(said.Confirms(kPanel + 1, Version{20}, kSteps));
   EXPECT_FALSE(said.Confirms(kPanel, Version{20}, Sketch::Of({3, 8})));
   EXPECT_FALSE(said.Confirms(kPanel, Version{20}, Sketch::Of({4, 9})));
+}
+
+TEST_F(InquiryTest, SparesAnswerInPlaceOfSeatsAndTheirMarksCount) {
+  for (const std::uint64_t token : {4, 5}) panel_->card.add_spares()->set_token(token);
+  for (const std::uint64_t token : {5, 5, 6, 2}) EXPECT_FALSE(IsDoneAfter(AnswerOf(token, 10)));
+  EXPECT_TRUE(IsDoneAfter(AnswerOf(4, 20)));
+  EXPECT_EQ(inquiry_.testimony().mark, Version{20});
 }
 
 TEST_F(InquiryTest, ANotaryThatAnswersAgainCountsOnce) {

@@ -1,0 +1,136 @@
+// Panels of five, of which a reader needs any three. CMakeLists.txt names the deliberate bugs that
+// the stories must catch.
+#include <gmock/gmock.h>
+
+#include "scenarios/court.h"
+
+namespace upwell::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+// Each story runs with every choice of a bench.
+class SpareNotaries : public testing::TestWithParam<int>, protected Court {
+ protected:
+  SpareNotaries() : Court(Scenario::Nodes(11), "", 1, /*sits=*/false, NodeLimits().spare_notaries) {
+    std::array on_bench{false, false, true, true, true};
+    for (int i = 0; i < GetParam(); ++i) std::ranges::next_permutation(on_bench);
+    for (std::size_t i = 0; i < on_bench.size(); ++i)
+      (on_bench.at(i) ? bench : spares).push_back(others.at(i));
+    box = ChunkAwayFrom(bench);
+  }
+
+  // The reader holds cells. Its clock and those of the bench stop, and it hears no other notary.
+  void FreezeWithBench() {
+    Fetch(box);
+    reader->process.Freeze();
+    for (Machine* notary : bench) notary->process->Freeze();
+    Maroon(bench);
+    DeafenTo(spares);
+  }
+  void Thaw() {
+    reader->process.Resume();
+    for (Machine* notary : bench) notary->process->Resume();
+  }
+  void DeafenTo(const std::vector<Machine*>& notaries) {
+    world.datagrams().detain = [=](const Process& from, const Process& to) {
+      const bool lost = std::ranges::count(notaries, from.host(), &Machine::host) > 0;
+      return lost && to.host() == "reader" ? Duration::max() : Duration{};
+    };
+  }
+
+  std::vector<Machine*> bench;
+  std::vector<Machine*> spares;
+  Box box;
+};
+INSTANTIATE_TEST_SUITE_P(AnyBench, SpareNotaries, testing::Range(0, 10));
+
+TEST_P(SpareNotaries, TwoThatAReaderDoesNotHearCostItNothing) {
+  DeafenTo(spares);
+  Fetch(box);
+  const Duration began = world.now();
+  EXPECT_TRUE(IsThere());
+  EXPECT_LT(world.now() - began, 2ms);
+  Fetch(box);
+  Write(box);
+  EXPECT_FALSE(IsThere());
+  EXPECT_EQ(ReadAndFinish(), "");
+}
+
+TEST_P(SpareNotaries, TwoThatDieTogetherCostNoBarrierAndNeedNoOperator) {
+  box = ChunkAwayFrom(spares);
+  world.Run(scenario.testbed.Flush());
+  Fetch(box);
+  for (Machine* notary : spares) scenario.cluster.PowerOff(*notary, 1h);
+  EXPECT_TRUE(IsThere());
+  EXPECT_LT(LongestRead(box, 500ms), 2ms);
+  EXPECT_LT(Write(box), 3s);
+  world.RunFor(4s);
+  EXPECT_EQ(scenario.Notaries().size(), 5);
+  EXPECT_EQ(Finish(), "");
+}
+
+TEST_P(SpareNotaries, AnOverwriteWaitsForABenchThatMayOnlyBePaused) {
+  FreezeWithBench();
+  const Future<Status> write = scenario.Write(writer, box);
+  world.RunFor(15s);
+  Thaw();
+  EXPECT_TRUE(IsThere());
+  EXPECT_FALSE(write.ready()) << "so those cells were old";
+}
+
+TEST_P(SpareNotaries, WordsAboutMostOfABenchAreNotEnough) {
+  FreezeWithBench();
+  world.RunFor(6s);
+  for (const Machine* notary : {bench[0], bench[1]}) EXPECT_EQ(DeclareDead(notary).message(), "");
+  const Future<Status> write = scenario.Write(writer, box);
+  world.RunFor(10s);
+  Thaw();
+  EXPECT_TRUE(IsThere());
+  EXPECT_FALSE(write.ready()) << "so those cells were old";
+}
+
+TEST_P(SpareNotaries, ABenchThatIsGoneNeedsTheOperatorsWord) {
+  world.Run(scenario.testbed.Flush());
+  for (Machine* notary : bench) scenario.cluster.PowerOff(*notary, 1h);
+  const Future<Status> overwrite = scenario.Write(writer, box);
+  world.RunFor(6s);
+  ASSERT_TRUE(world.Run(admin.RefreshMap()).ok());
+  EXPECT_FALSE(overwrite.ready());
+  const std::string remedy = fmt::format("upwell drain --dead {} {} {}", bench[0]->index + 1,
+                                         bench[1]->index + 1, bench[2]->index + 1);
+  EXPECT_THAT(InStatus(&NodeStatus::problems), Contains(HasSubstr(remedy)));
+  for (const Machine* notary : bench) EXPECT_EQ(DeclareDead(notary).message(), "");
+  EXPECT_EQ(scenario.Await(overwrite).message(), "");
+  EXPECT_EQ(Finish(), "");
+}
+
+TEST_P(SpareNotaries, APowerCutFromWhichOneDoesNotReturnNeedsNoOperator) {
+  for (Machine& machine : scenario.cluster.machines)
+    scenario.cluster.Reboot(machine, &machine == others[GetParam() % 5] ? 1h : Duration(1s));
+  EXPECT_LT(Write(box), 15s);
+  EXPECT_EQ(Finish(), "");
+}
+
+TEST(LossyNetwork, HeldCellsTakeOneRoundTripWithSparesAndFewWithout) {
+  constexpr int kReads = 1000;
+  constexpr Duration kRoundTrip = 2ms;
+  for (const int spares : {0, 2}) {
+    Court court(Scenario::Nodes(7), "", 1, /*sits=*/true, spares);
+    court.world.network().host_links["reader"].latency = kRoundTrip / 2;
+    court.LongestRead(court.chunk, 100ms);
+    court.world.datagrams().loss_chance = 0.005;
+    int late = 0;
+    for (int i = 0; i < kReads; ++i) {
+      court.Fetch(court.chunk);
+      const Duration began = court.world.now();
+      ASSERT_TRUE(court.IsThere()) << "read " << i << " with " << spares << " spares";
+      late += court.world.now() - began > 2 * kRoundTrip ? 1 : 0;
+    }
+    EXPECT_LE(late, spares == 0 ? kReads / 20 : 0);
+  }
+}
+
+}  // namespace
+}  // namespace upwell::sim
