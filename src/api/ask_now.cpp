@@ -12,7 +12,7 @@
 namespace upwell {
 namespace {
 
-// Time for three tries. The read then goes on asking from an event loop.
+// After that the read asks again, from an event loop.
 constexpr int kWaitInRoundTrips = 8;
 
 // One reader uses it at a time.

@@ -26,14 +26,16 @@ pb::Panel ChoosePanel(const LogState& state, int most_spares, const std::set<std
   const auto sharing = [&](const pb::Register* node, auto name) {
     return (node->*name)().empty() ? 0 : std::ranges::count(chosen, (node->*name)(), name);
   };
-  // On etcd's machines, a failure that takes the panel has stopped all changes anyway.
+  const std::size_t wanted = Sabotaged("two-notaries") ? 2 : VotersFor(state.copies());
+  const std::size_t most = wanted + (state.level >= Level::kRelease07 ? most_spares : 0);
+  // On etcd's machines, a failure that takes a lone bench has stopped all changes anyway. Several
+  // benches cannot all be there, and keep clear of those machines, which are the busiest.
   const auto drawbacks = [&](const pb::Register* node) {
     const bool sits =
         std::ranges::count(state.panel.seats(), node->notary().token(), &pb::Notary::token) > 0;
     return std::tuple(sharing(node, &pb::Register::rack), sharing(node, &pb::Register::boot_id),
-                      !node->notary().beside_etcd(), !sits);
+                      node->notary().beside_etcd() == (most > wanted), !sits);
   };
-  const std::size_t wanted = Sabotaged("two-notaries") ? 2 : VotersFor(state.copies());
   // A spare must not let one machine, kernel or rack be all that a reader needs, unless one is.
   const auto is_unfit_spare = [&](const pb::Register* node) {
     const auto crowds = [&](auto name, int most) {
@@ -42,7 +44,6 @@ pb::Panel ChoosePanel(const LogState& state, int most_spares, const std::set<std
     return HasOneMachine(state, NodeId{node->node()}) || crowds(&pb::Register::boot_id, 1) ||
            crowds(&pb::Register::rack, 2);
   };
-  const std::size_t most = wanted + (state.level >= Level::kRelease07 ? most_spares : 0);
   while (chosen.size() < most && !willing.empty()) {
     const NodeId best{chosen.emplace_back(std::ranges::min(willing, {}, drawbacks))->node()};
     const bool may_share = HasOneMachine(state, best);

@@ -6,6 +6,16 @@ namespace upwell {
 namespace {
 
 constexpr Duration kLeastResendGap = 1ms;
+constexpr Duration kUnmeasuredResendGap = 10ms;
+
+// An answer that is only late must seldom bring another question, or busy notaries would get
+// busier. With spares it takes several losses to leave a question open, so there is no hurry.
+Duration ResendGap(const Panel& panel) {
+  const Duration round_trip = panel.round_trip;
+  if (round_trip == Duration{}) return kUnmeasuredResendGap;
+  return std::max(kLeastResendGap,
+                  panel.card.spares().empty() ? round_trip * 3 / 2 : round_trip * 8);
+}
 
 }  // namespace
 
@@ -29,9 +39,13 @@ MonotonicTime Inquiry::Send(MonotonicTime now) {
   datagram.nonce += sent_.size() << kTryShift;
   datagram.Seal(panel_.card.key());
   sent_.push_back(now);
-  socket_.Send(panel_.endpoints, datagram.bytes());
-  const Duration late = panel_.round_trip.load() * 3 / 2;
-  return send_at_ = now + std::max({kLeastResendGap, late, now - began_});
+  absl::InlinedVector<Endpoint, 5> unheard;
+  for (const auto& [token, endpoints] : panel_.endpoints) {
+    if (std::ranges::count(heard_, token) == 0)
+      unheard.insert(unheard.end(), endpoints.begin(), endpoints.end());
+  }
+  socket_.Send(unheard, datagram.bytes());
+  return send_at_ = now + std::max(ResendGap(panel_), now - began_);
 }
 
 void Inquiry::Hear(const NotaryDatagram& answer, MonotonicTime now) {
@@ -57,10 +71,11 @@ void Inquiry::Hear(const NotaryDatagram& answer, MonotonicTime now) {
       Sabotaged("hear-most-notaries") ? card.seats_size() / 2 + 1 : card.seats_size();
   if (std::ssize(heard_) < needed && !Sabotaged("hear-one-notary")) return;
   testimony_.panel = card.id();
-  // One that was late because this process was says little of the next.
+  // One that was late because this process was says little of the next, so it at most doubles.
   const Duration usual = panel_.round_trip;
   const Duration took = now - sent_[of_try] + 1ns;
-  panel_.round_trip = usual == Duration{} ? took : std::min(took, usual + usual / 4);
+  panel_.round_trip =
+      usual == Duration{} ? took : std::min(std::max(took, (usual + took) / 2), 2 * usual);
 }
 
 }  // namespace upwell

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
+#include <map>
 #include <optional>
 
 #include "runtime/datagrams.h"
@@ -18,8 +19,8 @@ struct Panel {
   bool answers() const { return round_trip.load() != Duration{}; }
 
   pb::PanelCard card;
-  std::vector<Endpoint> endpoints;
-  mutable std::atomic<Duration> round_trip{};
+  std::map<std::uint64_t, std::vector<Endpoint>> endpoints;  // By token.
+  mutable std::atomic<Duration> round_trip{};  // Until a bench has answered. It leans to the long.
   mutable std::atomic<MonotonicTime> next_trial = MonotonicTime::min();
 };
 
@@ -53,7 +54,7 @@ class Inquiry {
   // The question and the socket must outlive it.
   Inquiry(const Question& question, DatagramSocket& socket, std::uint64_t nonce, MonotonicTime now);
 
-  // Sends the question, if it is time to. Gives when it is next.
+  // Sends the question to those that have not answered, if it is time to. Gives when it is next.
   MonotonicTime Send(MonotonicTime now);
   // Ignores all but the answers to this question.
   void Hear(const NotaryDatagram& answer, MonotonicTime now);
@@ -68,7 +69,7 @@ class Inquiry {
   MonotonicTime send_at_;
   absl::InlinedVector<MonotonicTime, 2> sent_;
   NotaryDatagram asked_;
-  absl::InlinedVector<std::uint64_t, 3> heard_;  // Tokens.
+  absl::InlinedVector<std::uint64_t, 5> heard_;  // Tokens.
   Testimony testimony_;
 };
 

@@ -7,7 +7,7 @@
 namespace upwell {
 namespace {
 
-// Time for four or five tries. After that, a node or a barrier is the better bet.
+// Time for two tries or more. After that, a node or a barrier is the better bet.
 constexpr Duration kLeastPatience = 8ms;
 constexpr Duration kMostPatience = 200ms;
 constexpr int kPatienceInRoundTrips = 24;
@@ -24,15 +24,16 @@ constexpr Duration kLocateTime = 500ms;
 }  // namespace
 
 Task<std::shared_ptr<const Panel>> NotaryCaller::Find(pb::PanelCard card) {
-  std::vector<Task<std::optional<std::vector<Endpoint>>>> searches;
-  for (const auto* seats : {&card.seats(), &card.spares()}) {
-    for (const pb::PanelCard::Seat& seat : *seats)
-      searches.push_back(Within(Now() + kLocateTime, runtime_.datagrams().Locate(seat.address())));
-  }
   const auto panel = std::make_shared<Panel>();
-  for (const auto& found : co_await WhenAll(std::move(searches))) {
-    if (found) panel->endpoints.insert(panel->endpoints.end(), found->begin(), found->end());
+  const auto locate = [&](const pb::PanelCard::Seat& seat) -> Task<> {
+    panel->endpoints[seat.token()] = co_await runtime_.datagrams().Locate(seat.address());
+  };
+  Scope searches;
+  for (const auto* seats : {&card.seats(), &card.spares()}) {
+    for (const pb::PanelCard::Seat& seat : *seats) searches.Spawn(locate(seat));
   }
+  co_await searches.Join(Now() + kLocateTime);
+  searches.Cancel();
   panel->card = std::move(card);
   co_return panel;
 }

@@ -113,6 +113,55 @@ TEST_P(SpareNotaries, APowerCutFromWhichOneDoesNotReturnNeedsNoOperator) {
   EXPECT_EQ(Finish(), "");
 }
 
+// Counts those of readers, and delays them.
+struct Questions {
+  explicit Questions(Scenario& scenario, Duration delay = {}) {
+    scenario.world.datagrams().detain = [this, delay](const Process& from, const Process& to) {
+      const bool asks = from.host().starts_with("reader");
+      if (asks) ++by_seat[to.host()];
+      return asks ? delay : Duration{};
+    };
+  }
+  std::map<std::string, int> by_seat;
+};
+
+TEST(LargePanel, SharesTheReadersAndMissesNoOverwrite) {
+  constexpr int kReaders = 40;
+  Stage stage(Scenario::Nodes(40));
+  stage.world.RunFor(2s);
+  ASSERT_EQ(stage.scenario.Notaries().size(), 10);
+  const Questions questions(stage.scenario);
+  for (int i = 0; i < kReaders; ++i) {
+    stage.reader = &stage.scenario.AddUser(fmt::format("reader{}", i));
+    stage.process = std::make_shared<ProcessCommons>();
+    stage.process->client = stage.reader->client;
+    stage.Open(ReadAhead::Kind::kDeclared);
+    stage.Fetch(stage.chunk);
+    if (i % 2 == 0) stage.Write(stage.chunk);
+    EXPECT_EQ(stage.IsThere(), i % 2 != 0);
+    stage.process->client = nullptr;
+  }
+  EXPECT_EQ(questions.by_seat.size(), 10);
+  // Each reader has asked twice, the first time to measure the round trip.
+  for (const auto& [seat, count] : questions.by_seat) EXPECT_LT(count, 2 * kReaders * 3 / 4);
+  stage.world.datagrams().detain = nullptr;
+  EXPECT_EQ(stage.Finish(), "");
+}
+
+TEST(LateNotaries, GetHardlyMoreQuestionsAndSendNoReaderToTheNodes) {
+  constexpr int kReads = 50;
+  Court court(Scenario::Nodes(7), "", 1, /*sits=*/true, /*spares=*/2);
+  court.world.network().host_links["reader"].latency = 1ms;
+  court.LongestRead(court.chunk, 100ms);
+  const Questions questions(court.scenario, 40ms);
+  for (int i = 0; i < kReads; ++i) {
+    court.Fetch(court.chunk);
+    ASSERT_TRUE(court.IsThere()) << i;
+  }
+  for (const auto& [seat, count] : questions.by_seat) EXPECT_LE(count, kReads * 11 / 10);
+  court.world.datagrams().detain = nullptr;
+}
+
 TEST(LossyNetwork, HeldCellsTakeOneRoundTripWithSparesAndFewWithout) {
   constexpr int kReads = 1000;
   constexpr Duration kRoundTrip = 2ms;

@@ -13,6 +13,15 @@ namespace upwell {
 namespace {
 
 constexpr int kLooksPerTimeout = 20;
+// An overwrite waits for nearly all seats, and each that fails costs readers the cells they hold.
+constexpr int kMostSeats = 16;
+
+int SparesFor(const LogState& state, const NodeLimits& limits) {
+  const auto nodes = static_cast<int>(
+      std::ranges::count(state.nodes | std::views::values, false, &NodeEntry::drained));
+  const int seats = std::min(nodes / limits.nodes_per_notary, kMostSeats);
+  return std::max(seats - static_cast<int>(VotersFor(state.copies())), limits.spare_notaries);
+}
 
 }  // namespace
 
@@ -55,7 +64,8 @@ Task<bool> PanelKeeper::Tend() {
       (void)co_await Dismiss(notes_.with_new_heirs());
     if (!(co_await notes_.Check()).ok()) co_return false;
   }
-  pb::Panel panel = ChoosePanel(log_.state(), options_.limits.spare_notaries, seat_watch_.deaf());
+  pb::Panel panel =
+      ChoosePanel(log_.state(), SparesFor(log_.state(), options_.limits), seat_watch_.deaf());
   const auto& seats = panel.seats();
   const auto stays = [](const pb::Notary& chosen, const pb::Notary& seated) {
     return chosen.token() == seated.token() && !seated.ended();

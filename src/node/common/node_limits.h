@@ -53,9 +53,10 @@ struct NodeLimits {
   std::int64_t least_index_cache_bytes = 8 * kMiB;
   // Each way, in a probe that is to show how thin a link is.
   std::size_t probe_padding_bytes = 512 * kKiB;
-  // So many notaries may be late, or their datagrams lost, and no reader waits. Each gets every
-  // question. See journal/spare-notaries.md.
+  // A reader asks so many more notaries than it needs, and so waits for none that is late. A large
+  // cluster seats still more, which share the readers. See journal/spare-notaries.md.
   int spare_notaries = 2;
+  int nodes_per_notary = 4;
   // A step is copied into a second layout only once nobody has written it for this long.
   Duration layout_quiet = 1s;
 };

@@ -82,7 +82,11 @@ pb::PanelCard Notary::MakeCard(const pb::Panel& panel) const {
   const LogState& state = log_.state();
   pb::PanelCard card;
   card.set_id(panel.id());
-  for (const pb::Notary& notary : panel.seats()) {
+  std::vector<const pb::Notary*> seats(panel.seats().pointer_begin(), panel.seats().pointer_end());
+  const int asked = std::min(panel.seats_size(), BenchSize(panel) + options_.limits.spare_notaries);
+  for (std::size_t i = 0; std::cmp_less(i, asked); ++i) {
+    if (panel.spares() > 0) std::swap(seats[i], seats[i + runtime_.Random() % (seats.size() - i)]);
+    const pb::Notary& notary = *seats[i];
     auto& seat = card.seats_size() < BenchSize(panel) ? *card.add_seats() : *card.add_spares();
     seat.set_token(notary.token());
     seat.set_address(state.AddressOf(NodeId{notary.node()}));

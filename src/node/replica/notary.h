@@ -39,7 +39,8 @@ class Notary {
   std::uint64_t End();
   std::uint64_t token() const { return token_; }
 
-  // With a new key. The seats must be of nodes that the log knows.
+  // With a new key, and with a bench and spares that are drawn at random. The seats must be of
+  // nodes that the log knows.
   pb::PanelCard MakeCard(const pb::Panel& panel) const;
 
   Answered<NoteMethod> Note(const pb::NoteRequest& request);

@@ -50,6 +50,8 @@ void ShrinkLimits(NodeLimits& limits, Dice& dice) {
   shrink(limits.manifest_page_bytes, {1});
   shrink(limits.manifest_page_links, {2});
   shrink(limits.least_index_cache_bytes, {0});
+  shrink(limits.spare_notaries, {0, 0, 1});
+  shrink(limits.nodes_per_notary, {1});
 }
 
 void AddArrays(Witness& witness, Dice& dice, Scale scale) {

@@ -127,6 +127,13 @@ TEST_F(PanelSeats, HaveNoSpareThatLeavesABenchToOneRackOrKernel) {
   }
 }
 
+TEST_F(PanelSeats, WithSparesKeepClearOfEtcd) {
+  most_spares_ = 2;
+  for (int id = 1; id <= 7; ++id)
+    Start(id, [&](pb::Register& node) { node.mutable_notary()->set_beside_etcd(id <= 3); });
+  EXPECT_THAT(Reseat(), ElementsAre(1, 4, 5, 6, 7));
+}
+
 TEST_F(PanelSeats, CannotAllBeSpare) {
   StartAll("abc", &pb::Register::mutable_machine);
   pb::Record proposal = Proposal();

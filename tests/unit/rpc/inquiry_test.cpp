@@ -18,7 +18,10 @@ class InquiryTest : public testing::Test, private DatagramSocket {
     panel->card.set_id(kPanel);
     panel->card.set_key_id(5);
     panel->card.set_key(NotaryKeys("secret").KeyOf(5));
-    for (const std::uint64_t token : {1, 2, 3}) panel->card.add_seats()->set_token(token);
+    for (const std::uint64_t token : {1, 2, 3}) {
+      panel->card.add_seats()->set_token(token);
+      panel->endpoints[token] = {std::to_string(token)};
+    }
     return panel;
   }
   NotaryDatagram AnswerOf(std::uint64_t token, std::uint64_t mark = 0) const {
@@ -34,12 +37,14 @@ class InquiryTest : public testing::Test, private DatagramSocket {
   }
 
   std::vector<NotaryDatagram> sent_;
+  std::vector<Endpoint> last_sent_to_;
   const std::shared_ptr<Panel> panel_ = MakePanel();
   const Question question_{panel_, ArrayId{9}, kSteps};
   Inquiry inquiry_{question_, *this, /*nonce=*/1000, {}};
 
  private:
-  void Send(std::span<const Endpoint> /*to*/, std::span<const std::byte> datagram) override {
+  void Send(std::span<const Endpoint> to, std::span<const std::byte> datagram) override {
+    last_sent_to_.assign(to.begin(), to.end());
     std::ranges::copy(datagram, sent_.emplace_back().bytes().begin());
   }
   bool Receive(std::span<std::byte> /*datagram*/) override { return false; }
@@ -106,7 +111,13 @@ TEST_F(InquiryTest, AnAnswerWithAnotherKeyOrAnyBitChangedLeavesNoTrace) {
 
 TEST_F(InquiryTest, IsSentAgainLessAndLessOften) {
   for (MonotonicTime now{}; now < MonotonicTime(1s); now += 100us) inquiry_.Send(now);
-  EXPECT_EQ(sent_.size(), 11);
+  EXPECT_EQ(sent_.size(), 8);
+}
+
+TEST_F(InquiryTest, IsSentAgainOnlyToThoseThatHaveNotAnswered) {
+  for (const std::uint64_t token : {1, 3}) EXPECT_FALSE(IsDoneAfter(AnswerOf(token)));
+  inquiry_.Send(MonotonicTime(1s));
+  EXPECT_EQ(last_sent_to_, std::vector<Endpoint>{"2"});
 }
 
 TEST_F(InquiryTest, LostTriesDoNotPassForALongRoundTrip) {
