@@ -11,7 +11,7 @@ TEST(DrainedNotaries, LeaveNothingToWaitForJustAfterAReboot) {
   Scenario scenario(Scenario::Nodes(5));
   User& user = scenario.AddUser("user");
   const std::vector<Machine*> seated = scenario.Notaries();
-  ASSERT_EQ(seated.size(), 3);
+  ASSERT_EQ(seated.size(), 5);
   for (Machine& machine : scenario.cluster.machines) scenario.cluster.Reboot(machine, 10ms);
   scenario.AwaitWhole();
   for (Machine* machine : {seated[1], seated[2]})

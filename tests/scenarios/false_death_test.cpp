@@ -82,7 +82,7 @@ struct FalseDeath {
     return {status, out};
   }
 
-  Scenario scenario{Scenario::Nodes(5)};
+  Scenario scenario{Scenario::WithSpareNotaries(Scenario::Nodes(5), 0)};  // Two have no seat.
   const bool hears_the_panel;
   Box cells;
   Machine* victim = nullptr;

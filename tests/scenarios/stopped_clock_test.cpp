@@ -16,7 +16,8 @@ namespace upwell::sim {
 namespace {
 
 struct Pause {
-  explicit Pause(bool of_committer) {
+  explicit Pause(bool of_committer, int spares = NodeLimits().spare_notaries)
+      : scenario(Scenario::WithSpareNotaries(Nodes(), spares)) {
     std::int64_t column = 0;
     while ((scenario.Keepers(0, column).front() == &scenario.Committer()) != of_committer) ++column;
     owner = scenario.Keepers(0, column).front();
@@ -71,7 +72,7 @@ struct Pause {
     return options;
   }
 
-  Scenario scenario{Nodes()};
+  Scenario scenario;
   User& regular = scenario.AddUser("reader1");
   User& newcomer = scenario.AddUser("reader2");
   Machine* owner = nullptr;
@@ -128,7 +129,7 @@ TEST(Freshness, ACalmReadCostsNoBarrierHoweverSeldomItComes) {
 }
 
 TEST(Freshness, ASilentOrLateNotaryCostsNoWaitAndBarriersOnlyMeanwhile) {
-  Pause pause(false);
+  Pause pause(false, /*spares=*/0);
   Scenario& scenario = pause.scenario;
   const std::int64_t at_first = scenario.Total("barrier_reads");
   const std::vector<Machine*> notaries = scenario.Notaries();

@@ -17,14 +17,15 @@ enum class Fate : std::uint8_t { kKilled, kPaused, kCutOff, kWiped };
 // Nothing is archived before `Finish`, so a write has only the copies on the nodes.
 class CopiesStory : public Scenario {
  public:
-  CopiesStory(int nodes, int copies, Level level = kNewestLevel)
+  CopiesStory(int nodes, int copies, Level level = kNewestLevel,
+              int spares = NodeLimits().spare_notaries)
       : Scenario([&] {
           NodeOptions options = Nodes(nodes);
           options.copies = copies;
           options.shards = 20;
           options.checkpoint_interval = 1h;
           options.release.level = level;
-          return options;
+          return WithSpareNotaries(options, spares);
         }()) {
     world.RunFor(3s);
     EXPECT_TRUE(Await(Write(user, array.Slab(0, 2))).ok());
@@ -121,7 +122,7 @@ TEST(ThreeCopies, OutlastARackAndOneMoreMachine) {
 }
 
 TEST(ThreeCopies, CountOnlyOnceEarlierWritesHaveThemToo) {
-  CopiesStory story(6, 2);
+  CopiesStory story(6, 2, kNewestLevel, /*spares=*/0);
   EXPECT_EQ(story.Look().spare_failures, 1);
   const std::vector<Machine*> keepers = story.Keepers();
   story.Hold([](const Message& message) { return message.Calls<FetchPiecesMethod>(); });
@@ -140,7 +141,7 @@ TEST(ThreeCopies, CountOnlyOnceEarlierWritesHaveThemToo) {
 }
 
 TEST(ThreeCopies, BecomeTwoAgain) {
-  CopiesStory story(5, 3);
+  CopiesStory story(5, 3, kNewestLevel, /*spares=*/0);
   EXPECT_EQ(story.Keepers().size(), 3);
   ASSERT_TRUE(story.world.Run(story.testbed.SetCopies(2)).ok());
   story.world.RunFor(1s);
