@@ -574,7 +574,7 @@ TEST(NotariesInAnUpgrade, SitOnlyOnceTheLastNodeKnowsThem) {
     stage.reader->process.Resume();
     EXPECT_EQ(scenario.Await(stage.StartNext()).message(), "");
   }
-  EXPECT_EQ(scenario.Notaries().size(), 3);
+  EXPECT_EQ(scenario.Notaries().size(), 4);
   stage.Open(ReadAhead::Kind::kDeclared);
   stage.Fetch(scenario.whole_step);
   EXPECT_TRUE(stage.IsThere());
