@@ -182,25 +182,34 @@ TEST(UnwitnessedDelete, IsHiddenAlthoughItsGroupIsNewerThanTheCatalogThatWasKept
       Code::kUnavailable);
 }
 
-// This is a known issue, so its last check is expected to fail.
 TEST(UnwitnessedEdit, HoldsUpNoOtherGroup) {
   Scenario scenario(Scenario::Nodes(3));
   Client& client = scenario.testbed.client;
   scenario.world.RunFor(5s);
-  const Transaction old{.edits = {edit::CreateGroup{"old"}}};
+  const Transaction old{.edits = {edit::CreateGroup{"old"}, edit::CreateGroup{"lessened"},
+                                  edit::CreateGroup{"lessened/gone"}}};
   ASSERT_TRUE(scenario.world.Run(Commit(client, old)).ok());
   scenario.cluster.archive.conditions.away = true;
   const Machine& committer = scenario.Committer();
   const Machine& third = scenario.cluster.machines[(committer.index + 1) % 3];
   scenario.Hold([&](const Message& m) { return m.Calls<BookmarkMethod>() && m.to == third.host; });
-  const Transaction other{.edits = {edit::CreateGroup{"other"}}};
+  const Transaction other{.edits = {edit::CreateGroup{"other"}, edit::CreateGroup{"other/new"},
+                                    edit::Remove{"lessened/gone"}}};
   ASSERT_EQ(scenario.world.Run(Commit(client, other)).code(), Code::kOutcomeUnknown);
-  pb::DescribeRequest request;
-  request.set_name("old");
-  const Code found =
-      scenario.world.Run(client.caller().Call<DescribeMethod>(committer.address, request, kNever))
-          .code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, Code::kOk), "kOk");
+  const auto list = [&](const std::string& name, std::optional<int> levels = {}) {
+    pb::DescribeRequest request;
+    request.set_name(name);
+    if (levels) request.set_levels(*levels);
+    Caller& caller = client.caller();
+    return scenario.world.Run(caller.Call<DescribeMethod>(committer.address, request, kNever))
+        .code();
+  };
+  EXPECT_EQ(list("old"), Code::kOk);
+  for (const char* name : {"", "other", "other/new", "lessened", "lessened/gone"})
+    EXPECT_EQ(list(name), Code::kUnavailable) << name;
+  EXPECT_EQ(list("", 1), Code::kUnavailable);
+  EXPECT_EQ(list("lessened", 1), Code::kUnavailable);
+  EXPECT_EQ(list("lessened", 0), Code::kOk);
 }
 
 TEST(UnwitnessedWrite, HoldsUpOnlyTheReadsOfItsChunks) {

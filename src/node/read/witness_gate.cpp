@@ -14,17 +14,43 @@ constexpr int kGatePatienceDivisor = 32;
 // A node that is cut off from the log hears of no pulse, however well the archive works.
 constexpr Duration kLongestGateHold = 1min;
 
+// Whether `one` has an array or a group in that listing which `other` lacks, or has otherwise.
+bool ListsMore(const Catalog& one, const Catalog& other, const std::string& top,
+               std::optional<std::uint32_t> levels) {
+  bool found = false;
+  const auto look_at = [&](const std::string& name) {
+    if (found || !IsWithin(name, top)) return;
+    const auto depth = std::ranges::count(name.substr(top.size()), '/') + (top.empty() ? 1 : 0);
+    found = !levels || depth <= *levels;
+  };
+  one.arrays.ForEachNotIn(other.arrays,
+                          [&](ArrayId, const auto& entry) { look_at(entry->spec.name); });
+  one.groups.ForEachNotIn(other.groups,
+                          [&](const std::string& name, const auto&) { look_at(name); });
+  return found;
+}
+
 }  // namespace
 
-Version WitnessGate::ShownByListing(const pb::DescribeRequest& request) const {
+Version WitnessGate::ShownByListing(const pb::DescribeRequest& request,
+                                    const pb::DescribeResponse* listing) const {
   const Catalog* before = unwitnessed_.catalog_before();
   const Catalog& now = *log_.state().catalog;
-  const std::string& name = request.name();
   if (before == nullptr || !request.snapshot().empty() || !request.only_snapshot().empty() ||
-      request.list_snapshots() || request.reference_id() != 0)
+      request.list_snapshots())
     return ShownByCatalog({});
-  if (request.array() != 0) return ShownByCatalog(ArrayId{request.array()});
-  const ArrayId* id = now.names.Get(name);
+  const bool by_reference = request.reference_id() != 0;
+  if (request.array() != 0)
+    return ShownByCatalog(by_reference ? ArrayId{} : ArrayId{request.array()});
+  // A listing of any catalog between the two may show what was made and deleted between them.
+  if (listing != nullptr && !listing->continues() && before != &now &&
+      Version{listing->position()} == log_.state().version &&
+      unwitnessed_.catalog_before_is_exact()) {
+    const std::string& top = by_reference ? listing->name() : request.name();
+    const auto levels = request.has_levels() ? std::optional(request.levels()) : std::nullopt;
+    if (!ListsMore(now, *before, top, levels) && !ListsMore(*before, now, top, levels)) return {};
+  }
+  const ArrayId* id = by_reference ? nullptr : now.names.Get(request.name());
   return ShownByCatalog(id == nullptr ? ArrayId{} : *id);
 }
 

@@ -42,7 +42,7 @@ class WitnessGate {
       shown = answer.ok() ? ShownByCells(request, answer->message)
                           : ShownByCatalog(ArrayId{request.array()});
     } else if constexpr (std::is_same_v<M, DescribeMethod>) {
-      shown = ShownByListing(request);
+      shown = ShownByListing(request, answer.ok() ? &answer->message : nullptr);
     } else if constexpr (std::is_same_v<M, AwaitStepMethod>) {
       shown = ShownByCatalog(ArrayId{request.array()});
     } else if constexpr (kIsOneOf<M, AwaitNameMethod, ListAttachedMethod, ListSourceUsersMethod>) {
@@ -57,7 +57,8 @@ class WitnessGate {
  private:
   // These give the version that must be witnessed. With no array, all of the catalog is shown.
   Version ShownByCatalog(ArrayId array) const;
-  Version ShownByListing(const pb::DescribeRequest& request) const;
+  Version ShownByListing(const pb::DescribeRequest& request,
+                         const pb::DescribeResponse* listing) const;
   Version ShownByCells(const pb::ReadRequest& request, const pb::ReadResponse& response) const;
 
   Task<Status> Await(Version version);

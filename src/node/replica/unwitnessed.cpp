@@ -56,8 +56,10 @@ void Unwitnessed::NoteWitnessed(Version through) {
   if (NeedsFlush()) through = std::min(noted_, log_.state().recoverable);
   if (commits_.empty() || through < witnessed()) return;
   while (!commits_.empty() && commits_.front().last <= through) commits_.pop_front();
-  if (!commits_.empty())
-    commits_.front().first = std::max(commits_.front().first, Version{Raw(through) + 1});
+  if (!commits_.empty() && commits_.front().first <= through) {
+    commits_.front().first = Version{Raw(through) + 1};
+    commits_.front().is_whole = false;
+  }
   shrunk_.NotifyAll();
 }
 

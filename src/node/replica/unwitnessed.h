@@ -32,6 +32,8 @@ class Unwitnessed {
   Version last() const { return commits_.empty() ? Version{} : commits_.back().last; }
   // From before the first. Null if that is not known.
   const Catalog* catalog_before() const;
+  // Whether no commit that came after that catalog is witnessed.
+  bool catalog_before_is_exact() const { return commits_.empty() || commits_.front().is_whole; }
   Signal& shrunk() const { return shrunk_; }
 
  private:
@@ -40,6 +42,7 @@ class Unwitnessed {
     Version last{};
     std::uint64_t batch = 0;  // Of the last.
     std::shared_ptr<const Catalog> before;
+    bool is_whole = true;
   };
 
   const LogView& log_;

@@ -98,7 +98,7 @@ class Nemesis {
   Task<> DamageArchive(Machine& victim);
   Task<> DamageAndRestoreArchive(Machine& victim);
   // Gives them as they were.
-  Task<std::map<std::string, std::string>> DamageObjects();
+  Task<std::map<std::string, std::string>> DamageObjects(bool for_good);
   void Damage(std::string name);
 
   Testbed& testbed_;

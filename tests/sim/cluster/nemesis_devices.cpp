@@ -284,10 +284,12 @@ void Nemesis::Damage(std::string name) {
   }
 }
 
-Task<> Nemesis::DamageArchive(Machine& /*victim*/) { (void)co_await DamageObjects(); }
+Task<> Nemesis::DamageArchive(Machine& /*victim*/) {
+  (void)co_await DamageObjects(/*for_good=*/true);
+}
 
 Task<> Nemesis::DamageAndRestoreArchive(Machine& /*victim*/) {
-  auto backup = co_await DamageObjects();
+  auto backup = co_await DamageObjects(/*for_good=*/false);
   co_await Sleep(FaultLength());
   Trace("restores the damaged objects");
   for (auto& [name, bytes] : backup) {
@@ -296,12 +298,14 @@ Task<> Nemesis::DamageAndRestoreArchive(Machine& /*victim*/) {
   }
 }
 
-Task<Objects> Nemesis::DamageObjects() {
+Task<Objects> Nemesis::DamageObjects(bool for_good) {
   Objects& objects = cluster_.archive.objects;
   Objects backup;
   for (auto count = dice_.Between(1, 4); count > 0 && !objects.empty(); --count) {
     const auto& [name, bytes] = dice_.Pick(objects);
     backup.emplace(name, bytes);
+    (name.starts_with(kMarkerFolder) ? testbed_.lost_marker : testbed_.lost_other_object) |=
+        for_good;
     Damage(name);
   }
   // With a copy in some cache, nobody would notice.

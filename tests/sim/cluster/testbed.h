@@ -65,7 +65,9 @@ class Testbed {
   Client client;
   std::vector<TakenSnapshot> lasting_snapshots;  // Nobody has tried to release these.
   std::vector<Machine*> draining;                // Those that are, or are to be, drained.
-  Counters node_counters;                        // Summed over the nodes, once they were whole.
+  bool lost_marker = false;                      // These two are for good, and in the archive.
+  bool lost_other_object = false;
+  Counters node_counters;  // Summed over the nodes, once they were whole.
 
  private:
   void CheckCap(const Machine& machine);
@@ -84,6 +86,7 @@ class Testbed {
   // In testbed_remedies.cpp.
   Task<> ActOnLosses(LossAction action);
   Task<> CreateMarkersThatStatusNames();
+  Task<> VouchForLogIfNoNodeStarts();
   Task<> GiveUpAndFlush();
   Task<bool> DemandAllButLosses(Handle handle);
   Task<bool> RewriteLosses();

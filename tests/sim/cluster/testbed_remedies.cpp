@@ -144,6 +144,18 @@ Task<> Testbed::CreateMarkersThatStatusNames() {
   }
 }
 
+// An archive that has lost both its pulse and other objects cannot be told from an older copy. So
+// after a full stop with disks in doubt, the nodes wait for this word, as docs/recovery.md says.
+Task<> Testbed::VouchForLogIfNoNodeStarts() {
+  if (!lost_marker || !lost_other_object) co_return;
+  Scope opening;
+  opening.Spawn(OpenArrays());
+  if (co_await opening.Join(Now() + 1min)) co_return;
+  Trace("starts the nodes with trust_log_through");
+  cluster.node_options().trust_log_through = UINT64_MAX;
+  for (Machine& machine : cluster.machines) cluster.Kill(machine, 0s);
+}
+
 Task<bool> Testbed::MendLosses() {
   cluster.StartAll();
   Scope watching;
@@ -152,6 +164,7 @@ Task<bool> Testbed::MendLosses() {
   for (Machine* machine : std::vector(draining)) watching.Spawn(Drain(*machine));
   // Where listings cost money, only every third pulse looks for the marker.
   co_await Sleep(4 * kPulsePeriod);
+  watching.Spawn(VouchForLogIfNoNodeStarts());
   if (!co_await Demand("open the arrays", OpenArrays())) co_return false;
   if (!co_await Demand("repair", ActOnLosses(LossAction::kRepair))) co_return false;
   if (!co_await Demand("flush after a loss", GiveUpAndFlush())) co_return false;
