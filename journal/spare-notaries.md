@@ -48,3 +48,18 @@ TABLE
 
 The Spin model has panels of four with one and two spares, and two more planted bugs. `SpareNotaries.*` runs each story with all ten benches of five seats, and the simulator's seeds draw the number of spares.
 The older stories, which need to know every seat, run on a panel of one bench, as a cluster of three machines has.
+
+## What stays open
+
+**A stall of etcd's disks stops all reads after 5 s.** A notary falls silent then, since it cannot tell the stall from a cut behind which its panel is dismissed, or the cluster recovered. These options were only reasoned about.
+
+| Option | Why not yet |
+| --- | --- |
+| Fade after 25 s | Overwrites and windows would wait that long after each power cut, and so must every `recover`. |
+| Ask each member of etcd what it has applied | Such a read waits for the member's own sync, as far as we know etcd. |
+| Go on while the archive's pulse is unchanged, and count a dismissal from the next pulse | `recover --from` uses another archive, which the old notaries never see. |
+| Go on while most nodes say that they have seen no dismissal, and count a dismissal from when most have | The best that we found. It needs new messages, and `recover` must still outwait the longest such time. |
+
+**A first read takes four round trips in a row,** for TCP, TLS, the request and the node's question, and waits for the slowest of its nodes. A reader that had a card from the start could put the question itself, and save one.
+
+**For a named user, a node asks the notaries about each guess,** since a revoked user's client could skip its own check. That is about four more questions for each read, which the larger panel now shares.
