@@ -34,7 +34,19 @@ The machine's host stole so much time that real processes gave tails of 100 ms w
 which is near what the separate machines had. It gave 0.6.0's symptoms at the first try: 2.6 questions for each seat, and 10% of reads at the nodes.
 In the overload, 64 nodes have 800 reads a second, and a datagram costs a seat 1 ms.
 
-TABLE
+Each cell has the mean and the 99th centile of a read in ms, and the datagrams that the seats got for it. It is the worst of three seeds.
+
+| Design | Even | 0.5% lost | Uneven | Overload |
+| --- | --- | --- | --- | --- |
+| The start | 1.98, 2.1, 3.0 | 2.06, 5.9, 3.2 | 8.1, 29, 7.8 | 188, 408, 25 |
+| Three seats, with more patience and fewer repeats | 1.98, 2.1, 3.0 | 2.03, 4.9, 3.0 | 7.5, 21, 3.5 | 226, 409, 19 |
+| And two spares | 1.92, 2.0, 5.0 | 1.92, 2.0, 5.0 | 3.8, 11, 5.0 | 6.5, 15, 5.0 |
+| And a seat for every four nodes | The same | The same | The same | 5.0, 12, 5.0 |
+
+Patience alone does not prevent the collapse, so a panel without spares can still have it. With 16 seats and one seed, the mean was 5.3 ms at 1,500 reads a second, 9.5 at 2,900 and 23 at 3,200, which is all that such seats can answer.
+No read took a barrier. On 114 separate machines, in one run each, the stall at the usual pace fell from 0.89% to 0.29%, where a bare trip comes to 0.28%. [That table](where-the-time-goes.md) has the rest.
+
+TCP now sends a lost packet again after 20 ms, and not 200. That was not timed by itself, and nor was the move away from etcd's machines.
 
 ## What it costs
 

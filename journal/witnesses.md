@@ -71,6 +71,9 @@ The median write of one cell took 101, 108 and 219 ms, against 8.5, 7.7 and 9.4 
 
 [The gate](bugs/unwitnessed-commit-was-seen.md#readers) holds back what shows a commit that is not witnessed. Reading every request again found three more such answers: the lists of users, refusals other than that of a taken name, and the absence of what was made and deleted while many commits waited. They now wait too.
 
+At first any edit held up the listing of every group. The gate now compares the catalogs from before and after the waiting commits, which costs only what has changed, and lets a listing pass if nothing in it differs.
+That is sound only if none of those commits is witnessed yet, or something could have been made, acknowledged and deleted between the two. `UnwitnessedEdit.HoldsUpNoOtherGroup` tests it. The gate's cost was not timed again.
+
 ## What stays open
 
 A machine that alone has read unacknowledged batches [cannot rejoin with its directory](bugs/unwitnessed-commit-was-seen.md#the-late-machine). Its disk and the log are just as they would be if the commit had been acknowledged and two disks had gone back.
