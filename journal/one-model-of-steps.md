@@ -62,10 +62,13 @@ A tester, which was a model, then found seven ways round this rule. Each now has
 | Find | Cause | Fix |
 | --- | --- | --- |
 | A slow rank's `resize` erased a late variable's tile. | The append spared doubted steps of other variables only. | It spares them all. |
-| A variable made between the two calls lost its tile. | It had no mark of the first. | It takes its group's. |
+| A variable made between the two calls lost its tile. | It had no mark of the first. | It takes its run's. |
 | A late variable mixed two plain restarts. | It never publishes, so its first restart never ended. | The run's publish ends it. |
 | Three ways to publish two reruns together | A write to a doubted step did not begin that step for the run's other variables, and late ones that are ordered otherwise were not checked. | Its first write does, and they are. |
-| The refusal's remedy, `keep_cells`, kept the old cells of all later steps too. | It took off every mark. | At a doubted step it takes off only the doubts. |
+| The refusal's remedy, `keep_cells`, kept the old cells of all later steps too. | It took off every mark. | At a doubted step it vouches for that step, and puts later ones in doubt. |
+
+The first form of these fixes was wrong in four ways, which the same tester showed within minutes. A late variable's spared cells were published by a `resize`. Later steps stayed superseded under `keep_cells`, so a correction emptied them.
+A newcomer in an inner group was missed, and an unwritten late variable held up the model. Those have tests too, and their fixes have had no tester.
 
 The common cause is that a restart belongs to the run, while its marks are kept for each array. One table of steps for each run would end this kind.
 

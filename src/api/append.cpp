@@ -232,7 +232,8 @@ class AppendEditor {
       if (!is_given && HasLeftovers(array, step, steps.start)) leftovers.Add(step, step + 1);
       // Cells that are kept stay withdrawn until somebody publishes them. Of a late variable's, the
       // log decides whether this append does.
-      const bool stays = array.follows ? new_.publish && !Holds(leftovers, step) : !new_.publish;
+      const bool is_judged = new_.publish || Holds(array.doubted, step);
+      const bool stays = array.follows ? is_judged && !Holds(leftovers, step) : !new_.publish;
       if (stays && !is_given && Holds(array.withdrawn, step) &&
           (array.follows || table_.KeepsLabels(step, steps.start)))
         taken.Remove(step, step + 1);

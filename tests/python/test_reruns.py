@@ -184,10 +184,10 @@ def test_a_slow_ranks_resize_keeps_the_tile_of_a_late_variable(run):
     assert kelvin[3, :2].tolist() == [7, 7]
 
 
-@pytest.mark.parametrize("order", ["time", "x"])
-def test_a_variable_made_between_two_unpublishes_keeps_its_tile(run, order):
+@pytest.mark.parametrize(("path", "order"), [("k", "time"), ("k", "x"), ("ocean/k", "time")])
+def test_a_variable_made_between_two_unpublishes_keeps_its_tile(run, path, order):
     run.unpublish(3)
-    made = run.create_array("made", (4, 4), "f4", dims=("time", "x"), order=order)
+    made = run.create_array(path, (4, 4), "f4", dims=("time", "x"), order=order)
     made[3, 0] = 7
     run.unpublish(3)
     made[3, 1] = 7
@@ -242,12 +242,36 @@ def test_a_second_rerun_is_not_published_beside_what_the_first_published_alone(s
         run.publish(1)
 
 
-def test_keeping_a_doubted_step_keeps_no_later_ones(run):
+def test_keeping_a_doubted_step_leaves_later_ones_in_doubt(run):
     for rank in range(2):
         run.unpublish(2)
         run["sst"][2, rank] = 7
     run.unpublish(2, keep_cells=True)
     run.publish(2)
     run["sst"][3, :2] = 7
+    assert run["sst"][3].tolist() == [7, 7, 18, 18]
+    with refused():
+        run.publish(3)
+    run.unpublish(3, keep_cells=True)
     run.publish(3)
-    np.testing.assert_array_equal(opened(run).sst[3], [7, 7, NAN, NAN])
+
+
+def test_a_resize_after_a_second_crash_shows_no_late_cells_of_the_first_rerun(run):
+    kelvin = add_diagnostic(run)
+    run.unpublish(3)
+    run["sst"][3] = kelvin[3] = 20
+    run.unpublish(3)
+    run.resize(time={"time": [18]})
+    run["sst"][3] = 30
+    run.publish(3)
+    assert opened(run).kelvin[3].isnull().all()
+
+
+def test_an_unwritten_late_variable_holds_up_no_second_rerun(run):
+    run.create_array("other", (4, 4), "f4", dims=("time", "x"), order="x")
+    run.unpublish(4)
+    run.resize(time={"time": [24]})
+    run.unpublish(4)
+    run["sst"][4] = 30
+    run.publish(4)
+    assert (opened(run).sst[4] == 30).all()

@@ -184,13 +184,15 @@ class Renewal::Planner {
       const ArrayId id{edit.unpublish().array()};
       withdrawals_[id].push_back(&edit.unpublish());
       const auto old = before.Find(id);
-      if (!old || !IsVariableOfGroup(*old) || old->steps.late) continue;
-      if (const auto from = old->steps.RerunAlong(old->layout->order_dim).from)
-        restarts_.try_emplace({ParentOf(old->spec.name), old->spec.order}, *from);
+      const auto now = old ? after.Find(id) : nullptr;
+      if (!now || !IsVariableOfGroup(*now) || old->steps.late) continue;
+      const int order = old->layout->order_dim;
+      if (const auto from = old->steps.RerunAlong(order).from)
+        restarts_.try_emplace(runs().RunOf(*now, order), *from);
     }
   }
 
-  // An array that was made between two calls of `unpublish` meets the second as its group does.
+  // An array that was made between two calls of `unpublish` meets the second as its run does.
   void AddNewcomers() {
     if (restarts_.empty() || !renews_) return;
     for (const auto& [id, edits] : withdrawals_) {
@@ -285,9 +287,11 @@ class Renewal::Planner {
  private:
   RunFinder& runs() { return runs_ ? *runs_ : runs_.emplace(after_); }
 
-  // Where the array's group restarted, if that is under way and left no mark on the array.
-  std::optional<std::int64_t> MissedRestart(const ArrayEntry& old, int axis) const {
-    const auto restart = restarts_.find({ParentOf(old.spec.name), old.spec.dims[axis]});
+  // Where the array's run restarted, if that is under way and left no mark on the array.
+  std::optional<std::int64_t> MissedRestart(const ArrayEntry& old, int axis) {
+    const auto now = restarts_.empty() ? nullptr : after_.Find(old.id());
+    if (!now || !IsVariableOfGroup(*now)) return std::nullopt;
+    const auto restart = restarts_.find(runs().RunOf(*now, axis));
     if (restart == restarts_.end() || old.steps.reruns.contains(axis)) return std::nullopt;
     const bool is_known = !old.steps.withdrawals.empty() || old.published.stop() > restart->second;
     if (axis == old.layout->order_dim && is_known) return std::nullopt;
@@ -360,7 +364,7 @@ class Renewal::Planner {
   bool renews_ = !change_.only_empties();
   std::optional<RunFinder> runs_;  // Most changes need none.
   std::map<ArrayId, std::vector<const pb::Edit::Steps*>> withdrawals_;
-  std::map<RunFinder::Run, std::int64_t> restarts_;  // Under way, by the groups that it withdraws.
+  std::map<RunFinder::Run, std::int64_t> restarts_;  // Under way, in the runs that it withdraws.
   std::map<Place, RerunMarks> met_;
 };
 

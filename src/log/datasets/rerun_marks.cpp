@@ -52,8 +52,9 @@ void Supersede(const ArrayEntry& array, const pb::Edit::Steps& unpublish, RerunM
   const int axis = MarkedAxis(array, unpublish);
   const std::int64_t from = given.has_axis() ? unpublish.marked_from() : unpublish.start();
   const RangeSet steps(from, array.spec.shape[axis]);
-  const RangeSet blank =
-      axis == array.layout->order_dim ? array.steps.unwritten | array.dropped : RangeSet();
+  const int order = array.layout->order_dim;
+  RangeSet blank = array.steps.unwritten | array.dropped;
+  if (axis != order) blank = blank.Covers(0, array.spec.shape[order]) ? steps : RangeSet();
   const RangeSet since_last(marks.from.value_or(kMaxExtent), kMaxExtent);
   const RangeSet written = (steps & since_last) - marks.superseded - blank;
   const RangeSet doubted = (marks.mixed - marks.superseded) & steps;
@@ -63,7 +64,10 @@ void Supersede(const ArrayEntry& array, const pb::Edit::Steps& unpublish, RerunM
     marks.mixed = marks.mixed | written;
     marks.from = std::min(from, marks.from.value_or(from));
   } else if (doubted.Covers(from, from + 1)) {
-    marks.mixed = marks.mixed - doubted;  // It vouches for what was written, and not for the rest.
+    // It vouches for that step alone. Later ones keep their cells too, and are in doubt.
+    const RangeSet kept = (marks.superseded & steps) - blank;
+    marks.superseded = marks.superseded - kept;
+    marks.mixed = (marks.mixed | kept) - RangeSet(from, from + 1);
   } else {
     marks.superseded = (marks.superseded - steps) | MarkedRuns(given.superseded(), steps);
     marks.mixed = (marks.mixed - steps) | MarkedRuns(given.mixed(), steps);
