@@ -39,7 +39,7 @@ Options that lost, and wrong guesses:
 | Wait | Cause | Change |
 | --- | --- | --- |
 | A step took 2.0 s after the committer was replaced at 1.0 s. | Members' requests for the log stood at the old committer for a whole timeout, so their bookmarks were late for each commit. | A request ends when its source is replaced. |
-| After a stall of etcd, a failure among 64 nodes was noticed in 4 s. | One timeout served verdicts and barriers, and [etcd's delay stretched it](relay-tree.md), by up to 17 times at 256 nodes. | There are two. Only late heartbeats stretch the verdicts', by up to five times at any size. |
+| After a stall of etcd, a failure among 64 nodes was noticed in 4 s. | One timeout served verdicts and barriers, and [etcd's delay stretched it](relay-tree.md), by up to 17 times at 256 nodes. | There are two. Only late heartbeats stretch the verdicts', by up to five times. A first form stretched it at any size. Seed 667 then showed five nodes taking 3.5 s to expel one, after the committer had paused for 0.8 s. So clusters of under 16 again get no stretch. Larger ones still take a committer's pause for overload. |
 | The same, by way of the relays. | A member leaves out heartbeats while its relay speaks for it, and the gap counted as lateness once a slow etcd had ended that. | It says for how long it left them out. |
 | A stretched barrier waited for a dead committer. | | The stretch holds only while its source is heard. |
 | A second machine that failed with the committer cost a second timeout. | The new committer started its clock anew. | Observers say for how long it has been silent, and keep a silent subject when their ring turns. |

@@ -12,7 +12,7 @@ constexpr int kTimeoutPerDelay = 4;
 // A delay of a second is forgotten in a minute, so it is still known at the next burst.
 constexpr int kMemoryPerDelay = 60;
 constexpr int kMostStretch = 5;
-constexpr std::size_t kMembersPerLogStretch = 16;
+constexpr std::size_t kMembersPerStretch = 16;
 
 MonotonicTime FadesAt(Duration delay, Duration longest_timeout, MonotonicTime now) {
   return now + kMemoryPerDelay * std::clamp(delay, 0ns, longest_timeout / kTimeoutPerDelay);
@@ -25,12 +25,13 @@ Duration Remembered(MonotonicTime fades_at, MonotonicTime now) {
 }  // namespace
 
 Duration AdaptiveTimeout::LongestTimeout() const {
-  return Sabotaged("fixed-timeout") ? timeout_ : kMostStretch * timeout_;
+  if (Sabotaged("fixed-timeout")) return timeout_;
+  return timeout_ * std::min(kMostStretch, static_cast<int>(1 + members_ / kMembersPerStretch));
 }
 
 Duration AdaptiveTimeout::LongestLogTimeout() const {
   if (Sabotaged("fixed-timeout") || Sabotaged("flood-etcd")) return timeout_;
-  return timeout_ * static_cast<int>(1 + members_ / kMembersPerLogStretch);
+  return timeout_ * static_cast<int>(1 + members_ / kMembersPerStretch);
 }
 
 void AdaptiveTimeout::NoteDelay(Duration delay, MonotonicTime now) {

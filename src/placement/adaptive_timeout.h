@@ -18,7 +18,7 @@ class AdaptiveTimeout {
  public:
   explicit AdaptiveTimeout(Duration timeout) : timeout_(timeout) {}
 
-  // The more members there are, the more it would cost etcd if they all turned to it.
+  // More members have more chances to be late. Fewer than 16 get no stretch at all.
   void SetMembers(std::size_t members) { members_ = members; }
 
   // A delay of every member's heartbeats.

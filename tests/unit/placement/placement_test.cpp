@@ -187,8 +187,8 @@ TEST_F(DetectorTest, WaitsForAnObserverToAgree) {
   EXPECT_EQ(Pass(50ms, 4), std::vector{members[4]});
 }
 
-TEST(AdaptiveTimeoutTest, StretchesOnlyForTwoLateMembersAndThenFades) {
-  for (const std::size_t members : {3, 64, 256}) {
+TEST(AdaptiveTimeoutTest, StretchesOnlyForTwoLateMembersOfALargeClusterAndThenFades) {
+  for (const std::size_t members : {64, 256}) {
     const MonotonicTime now;
     AdaptiveTimeout adaptive(1s);
     adaptive.SetMembers(members);
@@ -200,6 +200,8 @@ TEST(AdaptiveTimeoutTest, StretchesOnlyForTwoLateMembersAndThenFades) {
     adaptive.NoteDelay(1h, now);
     EXPECT_EQ(adaptive.Timeout(now), 5s);
     EXPECT_EQ(adaptive.Timeout(now + 60s), 1s);
+    adaptive.SetMembers(15);
+    EXPECT_EQ(adaptive.Timeout(now), 1s);
   }
 }
 
