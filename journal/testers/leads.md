@@ -70,3 +70,16 @@ At `50447b41`, 121 of their 130 scripts passed. One failed: the writes of many c
 | `damaged_leader_of_etcd…` | It asserts that the damaged member still leads. | It passed in an earlier run. |
 | `ensemble_of_the_old_release…`, `time_before_the_upgrade…`, `rename_ends_an_own_retain…` | They wait for level 5. | Copies that wait for level 6 pass. |
 | `two_mpich_launches…` | MPICH was not installed. | With MPICH, it passes at `2028dc99`. |
+
+## Left by the speed work of 0.7.0
+
+Seeds tell other stories after each change, so these may not repeat. `./run test` tries seeds 0 to 199, and all of 0 to 999 passed on the merged code but 667, which is [fixed](../failover.md).
+
+- Four seeds failed on trees before the merge, and nobody traced them: a disk 64 KiB over its cap (219), a node that still waited to start (208), a write of 4.4 s (527) and a read of 2.8 s (956).
+- The simulated operator now gives `trust_log_through` when nodes wait to start. Its reader found the first form less strict, and the narrower one has had no reader. It does not check what they wait for.
+- The scorecard's rows `capacity/*`, `disk/*`, `load/distant` and `load/lossy`, and the new figures of the rows that cut off a machine, have never been run.
+- `test_a_box_that_wanders` failed at a load of over 100, on the old code too, because no read was already there.
+- With spare notaries, the loss of any three seats at once holds up overwrites until `drain --dead`. No tester has tried more than five seats, or an upgrade with 0.6.0's clients.
+- `client/cluster/buffers` only forwards to the pool of pages, and can go.
+- The client's cache of chunks is built and kept in history as `cache-kept-cells`. It lacks the linters, the sanitizers and timings of the main job.
+- Every round of fixes to `unpublish` has left holes that a reader found in minutes. It needs a random test against a plain model, and probably one table of steps for each run.
