@@ -102,7 +102,7 @@ def test_a_fresh_node_has_every_documented_counter(cluster):
         assert [name for name in names if name not in node] == []
         metrics = get(node["http_port"], "/metrics", token_of(cluster))[1]
         for name in names:
-            stem = re.sub("_ns$", "_seconds", name)
+            stem = re.sub("_ns(?=(_now)?$)", "_seconds", name)
             metric = stem.removesuffix("_now") if stem.endswith("_now") else f"{stem}_total"
             assert f"\nupwell_{metric} " in metrics
 
