@@ -63,7 +63,7 @@ void Supersede(const ArrayEntry& array, const pb::Edit::Steps& unpublish, RerunM
     marks.superseded = (marks.superseded - steps) | (steps - written);
     marks.mixed = marks.mixed | written;
     marks.from = std::min(from, marks.from.value_or(from));
-  } else if (doubted.Covers(from, from + 1)) {
+  } else if (!doubted.empty() && doubted.runs().begin()->first == from) {
     // It vouches for that step alone. Later ones keep their cells too, and are in doubt.
     const RangeSet kept = (marks.superseded & steps) - blank;
     marks.superseded = marks.superseded - kept;
