@@ -1,6 +1,6 @@
 # Leads
 
-The models that fixed the bugs of 0.5.0 left these suspicions, mostly from reading. Each tester's own are in its `NOTES.md`. Some have since become [known issues](../../README.md#known-issues).
+The models that fixed the bugs of 0.5.0 left these suspicions, mostly from reading. Each tester's own are in its `NOTES.md`. Some have since become [known issues](../../docs/known-issues.md).
 
 ## Reproduced, and not yet fixed
 
@@ -18,13 +18,13 @@ The models that fixed the bugs of 0.5.0 left these suspicions, mostly from readi
 ## Steps
 
 - `latest`, `wait` and windows count indices, also with a finer nest (the manual says so).
-- See the limits in [one model of steps](../one-model-of-steps.md), and what is left of [reruns with new units](../bug-rerun-with-new-units-taken-for-old-times.md) and of [nests](../bug-nest-got-blank-steps-or-missed-a-publish.md).
+- See the limits in [one model of steps](../one-model-of-steps.md), and what is left of [reruns with new units](../bugs/rerun-with-new-units-taken-for-old-times.md) and of [nests](../bugs/nest-got-blank-steps-or-missed-a-publish.md).
 
 ## The archive
 
 - A rank that is cut off for longer than the window (row 48) has neither a fix nor a test.
 - `upwell lost` does not list a lost write that only history lacks, though the error of a read at that moment points to it.
-- A root sent ahead of its checkpoint has views that nothing records (journal/bug-repair-after-freeing.md).
+- A root sent ahead of its checkpoint has views that nothing records (journal/bugs/repair-after-freeing.md).
 - With a key that may not write, a missing pack is not read through parity.
 - At a bucket's quota there is no ballast, so the first move out of a shared pack may not fit, and history may give way in vain.
 - The reserve of a full archive does not grow with its index, so millions of tiny chunks may leave no room for the first sweep (not run).
@@ -70,3 +70,17 @@ At `50447b41`, 121 of their 130 scripts passed. One failed: the writes of many c
 | `damaged_leader_of_etcd…` | It asserts that the damaged member still leads. | It passed in an earlier run. |
 | `ensemble_of_the_old_release…`, `time_before_the_upgrade…`, `rename_ends_an_own_retain…` | They wait for level 5. | Copies that wait for level 6 pass. |
 | `two_mpich_launches…` | MPICH was not installed. | With MPICH, it passes at `2028dc99`. |
+
+## Left by the speed work of 0.7.0
+
+Seeds tell other stories after each change, so these may not repeat. `./run test` tries seeds 0 to 199, and all of 0 to 999 passed on the merged code but 667, which is [fixed](../failover.md).
+
+- Four seeds failed on trees before the merge, and nobody traced them: a disk 64 KiB over its cap (219), a node that still waited to start (208), a write of 4.4 s (527) and a read of 2.8 s (956).
+- `OneBadDisk.ThatFailsIsGotRound` among busy disks passed by itself, and stalls 18.1% on the merged code, against its limit of 18%. The limit is unchanged, and that check is now expected to fail. The cause was not traced. The node is expelled, and three busy disks then carry the loads of four.
+- The simulated operator now gives `trust_log_through` when nodes wait to start. Its reader found the first form less strict, and the narrower one has had no reader. It does not check what they wait for.
+- The scorecard's rows `capacity/*`, `disk/*`, `load/distant` and `load/lossy`, and the new figures of the rows that cut off a machine, have never been run.
+- `test_a_box_that_wanders` failed at a load of over 100, on the old code too, because no read was already there.
+- With spare notaries, the loss of any three seats at once holds up overwrites until `drain --dead`. No tester has tried more than five seats, or an upgrade with 0.6.0's clients.
+- `client/cluster/buffers` only forwards to the pool of pages, and can go.
+- The client's cache of chunks is built and kept in history as `cache-kept-cells`. It lacks the linters, the sanitizers and timings of the main job.
+- Every round of fixes to `unpublish` has left holes that a reader found in minutes. It needs a random test against a plain model, and probably one table of steps for each run.
