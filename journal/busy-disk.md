@@ -22,7 +22,7 @@ These are the MB/s that must be loaded into memory, from a replay of the trace o
 
 The figure of 119 MB/s, which nodes exceeded 2.6 times, is Belady's with all memory pooled and none of it in buffers.
 **It was a wrong guess that the ranking was at fault.** It is within 16% of Belady at the room that a node really has,
-and an oracle of frequencies would gain only 6% more. The excess came from images that two nodes held.
+and an oracle of frequencies would gain only 6% more. Part of the excess came from images that two nodes held.
 
 ## The loops
 
@@ -77,3 +77,34 @@ with that change alone.
 A handle always counted its wait for a guess under way, so `upwell waits` had it. The nodes' `read_wait` did not, and such
 a read counted as ready. Clients now report each such wait, with its tier, to the node whose answer came last. In the story
 `BusyDisks`, jobs wait 159 s and nodes count 161. Before, jobs waited 184 s and nodes counted 16.
+
+## Figures
+
+**The targets were not shown to be met.** They are a stall of 1% behind 400 MB/s, and calm 5 s after a pause. These are
+single runs of seed 4177, with eight nodes and their jobs on twelve cores of a machine whose load average was 140 to 180.
+The cores were 80 to 99% busy, so they were a limit as well as the disk. The runs lack only the mark of an overdue hedge.
+No value was wrong.
+
+| Jobs on recent steps | Disk | Code | Stall, % | Loaded, MB/s | From the archive, MB/s | Detours a second | Images, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Half | 400 MB/s | Before | 51 | 495 | 257 | 274 | 3,350 |
+| Half | 400 MB/s | After | 4.3 | 328 | 161 | 51 | 3,960 |
+| Half | 800 MB/s, with a pause | After | 20 | 299 | 127 | 15 | 3,970 |
+| All | In memory | After | 6.3 | 369 | 127 | 32 | 3,940 |
+| All | 400 MB/s | After | 47 | 349 | 146 | 36 | 3,900 |
+| All | 800 MB/s, with a pause | After | 44 | 399 | 134 | 42 | 3,940 |
+
+With all jobs, the loads now stay near those of the run in memory, however late the jobs are. But that run is not calm
+here, and in the pause's runs the cores were full. In the simulator, jobs are calm again 2 s after a pause has ended.
+
+Nodes still load about 370 MB/s, so the aim of coming near Belady was missed too. The replay above suggests that about
+190 is possible, and the rest has not been explained. Only the change to eviction was timed alone. On a smaller cluster in
+the simulator, the rule for spreading and that change together took the loads for each read from 0.47 to 0.18.
+
+## Not done
+
+- Full cores still make more work. Six cores that were full loaded 281 MB/s, before the last two rules for spreading and
+  shedding, and that was not measured again. Nor was the rate at one and a half times capacity.
+- A slow archive and a full link were examined only through the existing stories.
+- `cold`, `newest`, `rush` and `ensemble` were not timed, nor was a bulk read behind the window.
+- The scorecard's rows `disk/busy` and `disk/paused` have not been run.
