@@ -61,6 +61,9 @@ TCP now sends a lost packet again after 20 ms, and not 200. That was not timed b
 The Spin model has panels of four with one and two spares, and two more planted bugs. `SpareNotaries.*` runs each story with all ten benches of five seats, and the simulator's seeds draw the number of spares.
 The older stories, which need to know every seat, run on a panel of one bench, as a cluster of three machines has.
 
+With the new draws, seed 360 told a story in which no notary had a part. The archive lost its pulse and other objects, and all nodes crashed with two disks in doubt. They then rightly waited for `trust_log_through`,
+which the simulated operator never gave. It now does, but only after such damage, and only if the nodes say that they wait to start.
+
 ## What stays open
 
 **A stall of etcd's disks stops all reads after 5 s.** A notary falls silent then, since it cannot tell the stall from a cut behind which its panel is dismissed, or the cluster recovered. These options were only reasoned about.
