@@ -22,6 +22,7 @@ from driver import peers
 from driver.clients import Plan, Steps, serve
 from driver.figures import report, whole_steps
 from driver.store import Store
+from driver.upwell_standby import UpwellWithStandby
 from driver.upwell_store import Upwell, UpwellAttached, UpwellOverTls
 from driver.upwell_troubled import (
     UpwellInUse,
@@ -46,6 +47,7 @@ STORES: dict[str, type[Store]] = {
     "upwell-in-use": UpwellInUse,
     "upwell-paused-disk": UpwellOnPausedDisk,
     "upwell-slow-etcd": UpwellOnSlowEtcd,
+    "upwell-standby": UpwellWithStandby,
     "upwell-tls": UpwellOverTls,
     "zarr": peers.Zarr,
 }

@@ -1,11 +1,16 @@
 ! What a group's calls cover. The edits of the same names in upwell/transaction.h have the rules.
 
-subroutine set_steps(group, dim, stat, errmsg)
+subroutine set_steps(group, dim, stat, errmsg, every_s)
   class(upwell_group), intent(in) :: group
   character(*), intent(in) :: dim
   integer, intent(out), optional :: stat
   character(*), intent(inout), optional :: errmsg
-  call check(c_set_steps(group%handle, to_c(dim)), stat, errmsg)
+  integer, intent(in), optional :: every_s
+  if (present(every_s)) then
+    call check(c_set_interval(group%handle, to_c(dim), real(every_s, c_double)), stat, errmsg)
+  else
+    call check(c_set_steps(group%handle, to_c(dim)), stat, errmsg)
+  end if
 end subroutine
 
 subroutine set_members(group, patterns, stat, errmsg)

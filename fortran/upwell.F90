@@ -15,13 +15,14 @@ module upwell
     upwell_out_of_range = 2, upwell_not_found = 3, upwell_already_exists = 4, &
     upwell_unavailable = 5, upwell_outcome_unknown = 6, upwell_data_loss = 7, upwell_dropped = 8, &
     upwell_shape_changed = 9, upwell_limit_exceeded = 10, upwell_permission_denied = 11, &
-    upwell_timed_out = 12, upwell_cancelled = 13, upwell_io_error = 14, upwell_no_space = 15
+    upwell_timed_out = 12, upwell_cancelled = 13, upwell_io_error = 14, upwell_no_space = 15, &
+    upwell_quota_exceeded = 21
 
   ! Copies of any of these share one handle. Close only one of them.
   type, public :: upwell_cluster
     type(c_ptr), private :: handle = c_null_ptr
   contains
-    procedure :: connect, disconnect, create, create_group, remove, begin
+    procedure :: connect, disconnect, create, create_group, remove, begin, get_usage
     procedure :: rename => rename_item
     procedure :: wait => wait_for_name
     procedure, private :: open_array, open_group
@@ -214,6 +215,16 @@ contains
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
     call check(c_remove(cluster%handle, to_c(name)), stat, errmsg)
+  end subroutine
+
+  ! The room that a name holds, as its quota counts it, and that quota, or -1 if it has none.
+  subroutine get_usage(cluster, name, charged_bytes, quota_bytes, stat, errmsg)
+    class(upwell_cluster), intent(in) :: cluster
+    character(*), intent(in) :: name
+    integer(int64), intent(out) :: charged_bytes, quota_bytes
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+    call check(c_usage(cluster%handle, to_c(name), charged_bytes, quota_bytes), stat, errmsg)
   end subroutine
 
   subroutine rename_item(cluster, from, to, stat, errmsg, replace)

@@ -57,6 +57,13 @@ module upwell_c
       character(kind=c_char), intent(in) :: text(*)
     end function
 
+    integer(c_int) function c_timer(group, text, seconds) bind(c)
+      import
+      type(c_ptr), value :: group
+      character(kind=c_char), intent(in) :: text(*)
+      real(c_double), value :: seconds
+    end function
+
     integer(c_int) function c_step_edit(item, number) bind(c)
       import
       type(c_ptr), value :: item
@@ -132,6 +139,7 @@ module upwell_c
   procedure(c_step_edit), bind(c, name="upwell_unpublish_keeping") :: c_keep
   procedure(c_step_edit), bind(c, name="upwell_group_unpublish_keeping") :: c_group_keep
   procedure(c_declarer), bind(c, name="upwell_group_set_steps") :: c_set_steps
+  procedure(c_timer), bind(c, name="upwell_group_set_interval") :: c_set_interval
   procedure(c_declarer), bind(c, name="upwell_group_set_members") :: c_set_members
   procedure(c_committer), bind(c, name="upwell_finish") :: c_array_finish
   procedure(c_committer), bind(c, name="upwell_group_finish") :: c_group_finish
@@ -190,6 +198,13 @@ module upwell_c
       type(c_spec), intent(in) :: spec
       integer(c_int), value :: keep_bits
       type(c_ptr), intent(out) :: array
+    end function
+
+    integer(c_int) function c_usage(cluster, name, charged, quota) bind(c, name="upwell_usage")
+      import
+      type(c_ptr), value :: cluster
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int64_t), intent(out) :: charged, quota
     end function
 
     integer(c_int) function c_remove(cluster, name) bind(c, name="upwell_remove")

@@ -28,7 +28,7 @@ check. Its full text is in `2028dc99`. The old page of figures is now [the figur
 
 **What the rewrite found.**
 
-- Nothing checked links. `tests/python/test_links.py` now does, and also checks the pages and headings that comments and
+- Nothing checked links. `tests/python/manual/test_links.py` now does, and also checks the pages and headings that comments and
   error messages name.
 - The remedy for a full etcd could not be followed. It said to restart with a larger quota, but `upwell etcd` fixes that
   flag and drops etcd's variables. The page now says to wrap the program, as the tests do. A flag would be better.

@@ -15,7 +15,7 @@ have to unpack them. Such a client therefore writes unrounded cells, which are o
 
 netCDF and numcodecs differ in two ways. numcodecs sends a tie to the even neighbour, and netCDF away from zero. And
 numcodecs rounds the fill value: 1e20 becomes 9.9997e19, so land turns into data. Upwell follows netCDF, whose name
-the encoding has, and `tests/python/test_rounding.py` compares random bits with that library. As there, the largest
+the encoding has, and `tests/python/arrays/test_rounding.py` compares random bits with that library. As there, the largest
 floats round to infinity. Upwell departs from it only where it would change what is missing: it also spares
 `missing_value`, and leaves a value such as -999.01 alone if it would round to a marker.
 

@@ -101,6 +101,13 @@ Nodes still load about 370 MB/s, so the aim of coming near Belady was missed too
 190 is possible, and the rest has not been explained. Only the change to eviction was timed alone. On a smaller cluster in
 the simulator, the rule for spreading and that change together took the loads for each read from 0.47 to 0.18.
 
+## A disk that begins to crawl
+
+The story of one crawling disk among idle ones kept its limit of 35 ms with its own seed. With four of sixteen others a read took 98 to 164 ms. One load of 300 ms moves the mean by an eighth, so for 150 ms
+after it the node still called its disk merely busy, and readers waited. It now reports its last silence if that is longer than the mean. None of 24 seeds then had such a read.
+
+Six of those 24 still have one read of 36 or 37 ms, mostly with a disk that hangs. Asking the node a second time changed nothing, so that guess was wrong. And in six the story of busy disks fails, once seen to be for too many detours. Whether it did so before this change was not tried.
+
 ## Not done
 
 - Full cores still make more work. Six cores that were full loaded 281 MB/s, before the last two rules for spreading and

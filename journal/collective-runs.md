@@ -38,7 +38,7 @@ That left rank 0 of one job and rank 1 of another, which write before any other 
 [issued keys](bugs/collective-key-mixes-runs.md) now keep those apart.
 
 The simulator's ranks have new keys and do not meet. Meetings are tested on real processes, in
-`tests/python/test_collective.py` and in the fault campaigns.
+`tests/python/writers/test_collective.py` and in the fault campaigns.
 
 ## A failure that nobody waited for
 

@@ -100,3 +100,57 @@ With all eight links at 4 Mbit/s for 30 s, the code before these changes replace
 - After etcd has stalled for over 3 s, a member replaces the committer for no reason. That costs a few milliseconds.
 - A calm step waits for two commits in a row at each combiner: its first batch leaves with one write, and the next waits for that commit. Whether that explains the 820 ms of a calm step at full size was not measured.
 - Two seeds failed just after these changes, and their causes are not known. In 208 a node was still waiting to start at the end, and in 219 a disk passed its cap by 64 KiB. A later change may give them other stories.
+
+## A hung disk that came back to the vote
+
+One seed in 600 had a write of 3.1 s. With three copies on three machines, a node whose disk hung was expelled after 2 s, and registered again at once. Commits then
+waited for its bookmark until it refused, which it did only after 5 s. Now it refuses at once if the sync that hangs began before it was expelled. That is what being
+expelled had meant a moment earlier, so no rule of safety changes. In the story, writes went on after under 4 s, where they took 5.8.
+
+## On separate machines
+
+On one machine, 3,000 ranks and the nodes share their cores, so a step's time there says little. Two questions need a machine for each node.
+
+1. With 16 nodes and 3,000 ranks, what do the longest step and read take when a machine is killed, paused or cut off amid a step, and when it returns?
+2. With all links full, is a healthy node expelled or put in quarantine?
+
+The load was `forecast`, with 3,000 rank processes, 1,500 job processes and a step of 134 MB every 5 s. It had TLS, two copies and the code of a765bce7. The nodes had 2 virtual cores each, and three of them
+ran etcd too. Clients had 16 machines of 4 cores. Hosts took up to 70% of single machines' time, so calm steps took 0.5 to 2 s, and calm reads up to 1.1 s. Each fault came in a step's first half second, or just
+before it, and lasted 12 s. A killed machine closed no connections. None of the victims held a notary. The scripts are on the branch `machines-rig`.
+
+**No call failed in these trials, and no cell was wrong.** Each cell of the table is one trial. Bold figures miss their targets.
+
+| Longest step / read, s | Killed | Paused | Cut off |
+| --- | --- | --- | --- |
+| A plain machine is lost | 1.8 / 0.3 | 2.4 / 0.6 | 2.0 / 0.8, and 1.9 / 0.7 |
+| The committer's | 1.9 / 1.3 | **3.2** / 1.2 | 2.1 / 0.7 |
+| That of etcd's leader | 1.9 / 0.4 | **3.0** / 0.9 | **17.6 / 15.2**, and 2.1 / 0.7 |
+| The plain one returns | 0.6 / 0.3 | 0.9 / 0.4 | **4.0** / 0.4, and **4.3** / 1.4 |
+| The committer's | **1.5** / 0.4 | **3.9** / 0.7 | **3.6** / 0.3 |
+| The leader's | 1.2 / **1.7** | 1.1 / 0.3 | Amid that stall, and **8.5** / 0.3 |
+| Calm in the same runs, at worst | 0.7 / 0.7 | 1.8 / 0.5 | 0.8 / 1.0 |
+
+So eight of eleven losses met both targets, and three of ten returns came within 0.5 s of calm. With 0.6.0 a loss had cost up to 7.6 s here, and a return 20. The victim was expelled after about 1.0 s in every trial.
+The return that took 4.3 s met a starved node, and the step of 3.9 s had begun 2 s before its return. The slow steps of the pauses are not explained, but that run was the noisiest.
+
+**The stall of 17.6 s had a second fault in it.** The host of one of etcd's two remaining members took 60 to 80% of its time just then, and every append needed that member. Its node fell silent for a second,
+and was expelled too. Then 13 members stood against a healthy committer, which could not log.
+
+### Slow steps after a cut
+
+After a cut's end, most ranks were as quick as ever, but those of a few combiners took 3 to 8 s. Those combiners were healthy, and some gave their batches up as unstaged. That ended 21 to 26 s after the cut had begun,
+which is when TCP resends for the sixth or seventh time.
+
+The two sides of a connection back off apart. The caller's last packet is its ping, a second after the cut. If that gets through first, the machine acknowledges again, and the link passed for one to a node that is
+only late. But the node's answers still waited behind a packet that it would not resend for another 10 s. The simulator has no such backoff, and shows a cut to both sides until it ends.
+
+Four nodes in network namespaces reproduced it. One was cut off just as it answered a write, and returned after 13 to 14 s. In all six runs, `ss` showed its answer still waiting 19 s after the cut,
+and a write then took 2.2 to 6.7 s. The branch `machines-link` has that script and a remedy: an idle link is replaced once no byte has come for 3 s since its ping. The write then took 0.2 to 4.0 s.
+That machine was heavily overloaded, so the gain is not proved, and the rule has met neither the scenarios nor full links. It is left out, and this is open.
+
+### Full links still expel
+
+All 16 links were held to 80 Mbit/s for 30 s, which is about half of what the jobs asked for. Within 6 s, 12 members stood for committer, and it changed three times. Five expulsions were decided, and one
+reached the log: a healthy node that a new committer had not heard yet. No node was put in quarantine. 12 writes and 4 reads failed after 30 s. Those 12 tiles were wholly absent afterwards, and all other cells right.
+Reads were calm again 7 s after the links were, and steps after 20 s. The excuses for full links spare a late node. They do not spare a committer or a member that is silent, and the logs show
+silences of 8 s. etcd shared three of those links. This is open.

@@ -79,4 +79,4 @@ A read of steps whose index is still unwritten costs a few round trips more.
   any array with one entry for each step, so the log needs no list of names. That version also refused all steps after a recovery.
 - The plan was that the code would shrink. It did not. Python lost 180 lines, and `_guarding.py` went from 367 to 197. C++ gained about 950, for the guard, the list in the log and the second message of ranks.
 
-**Tests.** `tests/python/test_guarding.py` and `test_parts_and_labels.py` run each rule at both ends of the old limits. `tests/unit/log/relabelling_test.cpp` has the log's rule.
+**Tests.** `tests/python/datasets/test_guarding.py` and `test_parts_and_labels.py` run each rule at both ends of the old limits. `tests/unit/log/relabelling_test.cpp` has the log's rule.

@@ -170,6 +170,35 @@ The first run of the earlier commit often waited for its host, so its single fig
 | `archive-series`, cold | 1,130 | 1,062 | 846 |
 | `archive-mean`, cold | 1,109 | 1,034 | 931 |
 
+## The third round: counting what etcd is asked
+
+A barrier is a write to etcd's own log, so it costs nearly what a commit does. Times on a busy machine said little, and a profile showed only that etcd had the largest share. So we counted the transactions that etcd reports for each call.
+The limit is one for a write, and two for an append, which must list its group.
+
+| Call | Transactions before | After |
+| --- | --- | --- |
+| A write of one cell | 1.1 | 1.1 |
+| An append of two variables after 400,000 steps | 3.1 | 2.0 |
+| An append of 50 variables | 6.1 | 2.4 |
+
+A group's append had just listed its arrays, but nothing held them open, so its commit asked a node about each again: 50 requests, which shared about four barriers. The transaction now holds them.
+A commit also opened the labels that it writes one after another, with a barrier each, and now opens them together. That was not counted alone. Before it, a new dataset of five variables took 11 transactions, of which three are commits.
+
+**The times show no clear gain.** These are medians in ms of three runs in turn with the commit before this work, on six cores with TLS and the nodes' directories in memory. The machine had five times as many runnable threads as cores,
+and the later commit has other changes too. On a disk each barrier is a sync, so the gain should be larger there, but that was not timed.
+
+| Call | Before | After |
+| --- | --- | --- |
+| A write of one cell | 3.2, 4.6, 3.2 | 3.7, 4.0, 6.0 |
+| The long append | 15.4, 11.5, 14.5 | 11.3, 13.1, 13.3 |
+| The append of 50 variables | 32.6, 33.8, 41.9 | 29.7, 30.9, 38.8 |
+| A new dataset of five variables | 34, 46, 33 | 46, 32, 56 |
+
+We guessed that the search for the greatest label was the long append's extra barrier. It takes none. We also guessed that etcd's threads waste time in waking each other, but `GOMAXPROCS` of 1 or 2 changed no time by more than the noise, in two runs each.
+
+Not built: an append that goes by its own last listing. It would save the last barrier, but needs a condition that nothing in the group has changed.
+And by reading, a named user pays a barrier more than the scorecard's credentials do, for each listing and each staged write, in `AccessControl::Guard`. A listing checks rights itself, and the notaries could vouch for a write.
+
 ## What is still behind
 
 The target for a warm case is 1.5 times the best peer, plus two round trips and any barrier or commit that it needs. Those allowances were not measured in this run, so this lists all that take over 1.5 times as long.

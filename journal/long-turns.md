@@ -79,6 +79,12 @@ This is a design only. Groups have had ids since level 4.
 - A delete only unlinks the group. Later records free what is below it, a bounded number each, as a large purge does now.
 - The state's hash changes, so it needs a level, and a conversion that is spread over many records.
 
+## Deleting a large group
+
+A delete of 100,000 arrays took a turn of 1.7 s on each of three nodes, or 17 µs for each array, on a busy machine. Nobody was expelled, since all paused together. Over half of it puts the
+old entries into history's three trees, and a fifth takes them out of the catalog's. No function has a seventh of it. The target would allow 1 µs, which is about one walk down one tree that is not in
+the processor's cache, so only parents' ids can meet it. They change the state's hash and every rule that goes by a path, and were too large a risk for the end of a release.
+
 ## Turns that are still long
 
 These grow with the catalog or the backlog, by reading the code.
@@ -87,3 +93,8 @@ These grow with the catalog or the backlog, by reading the code.
 - A start, which decodes the catalog and looks through the backlog before the node has any seat.
 - Losing all seats at once, which frees their tables, and `PieceStore::ForgetNeeds`, which walks all missing pieces for each shard that misses any.
 - A helper's first look at a shard with a large backlog, which lists it at once.
+
+## A scattered write after a restart
+
+A write of every second of 70,000 withdrawn steps took every node several seconds, and its test failed on a busy machine, with a write that outlasted its window. An array remembers only
+its longest runs of unwritten steps, and looked through all runs for each one that it forgot. It now selects them in one pass, with the same outcome. That test fell from 35 s and 55 s to 2.4 s.

@@ -109,3 +109,8 @@ At eight times the pace, the median read took 0.075 ms and the 99th centile 43 m
 
 - A notary has one thread. The design measured 432,000 answers a second for a bare one.
 - A read that was not foreseen takes two round trips in a row, to the node and from there to the panel. The client could ask both at once.
+- **Reads through a long stall of etcd.** A notary falls silent 5 s after its node's last barrier, so a stall of 20 s stops reads for 15. The design suggested a fade of
+  30 s. But the fade is also how long an overwrite waits after a reboot of all, or after an operator's word that notaries are dead. That is 5.5 s now and would be 33,
+  and reboots are far commoner than such stalls. Letting seats refresh each other without etcd is unsafe: a panel that is cut off together, and taken for dead, would
+  never fade. What would work is a second quorum, such as the nodes beside etcd's members, which must hear of a dismissal before the fade begins to count. That is a
+  new protocol with a new model, for a fault that costs only a wait. The target is missed, and the known issues say so.

@@ -84,5 +84,5 @@ A packing that is set later, on an array that fills with zero and has unwritten 
 ## What is left
 
 - An array's fill never changes. So a packed array that an earlier release made by hand with the fill zero keeps it, and nothing tells its unwritten cells from counts of zero.
-- A late packing is judged by the marks of steps, so it passes on steps that are partly written, and in a commit that writes any cells.
+- A late packing passed on steps that were partly written, [until it was judged by the cells](bugs/packing-without-a-marker.md).
 - C++'s bare `edit::Resize` is not checked, since appends use it too.

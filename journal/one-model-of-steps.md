@@ -68,7 +68,18 @@ A tester, which was a model, then found seven ways round this rule. Each now has
 | The refusal's remedy, `keep_cells`, kept the old cells of all later steps too. | It took off every mark. | At a doubted step it vouches for that step, and puts later ones in doubt. |
 
 The first form of these fixes was wrong in four ways, which the same tester showed within minutes. A late variable's spared cells were published by a `resize`. Later steps stayed superseded under `keep_cells`, so a correction emptied them.
-A newcomer in an inner group was missed, and an unwritten late variable held up the model. Those have tests too, and their fixes have had no tester.
+A newcomer in an inner group was missed, and an unwritten late variable held up the model. Those have tests too.
+
+**A random test** followed, `test_random_reruns.py`. To copy the rule into a model would have copied its holes. So the model knows only which cells are older than a restart, and checks that none of the present run is lost, that no shown step has
+old cells beside new ones, and that both remedies of a refusal work. Its first 400 seeds found one hole in two of them, and the search for its cause found two more. All were an append's dealings with late variables.
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| A `resize` erased a late variable's tile of the present run. | The model's write had withheld it, and the append took "not written again" for "old". | It empties only what is superseded, if the run has marks. |
+| An append erased late forcing that `keep_cells` had kept. | The same | The same |
+| A `resize` let cells show that were derived before the rerun. | It took the step for the late variable, so that the model's write could not withhold it. | A step that has cells stays withdrawn. |
+
+After those fixes, 500 seeds of 30 moves passed, with drops, tickets and inner groups added. Before that, the model had to be taught two limits that are listed below. It has no windows, members or collective writes.
 
 The common cause is that a restart belongs to the run, while its marks are kept for each array. One table of steps for each run would end this kind.
 
@@ -89,6 +100,19 @@ A rule for one connection alone would be a guess too. A model that reads its old
 So the job must say what it relies on, and a ticket does that already. It prepares one that publishes its step, reads with `published=True`, and commits the ticket with its result. A restart after the ticket refuses the commit.
 After an earlier one, the read gives only what has been published again. We had advised `published=True` alone, which misses a job that reads just before the restart.
 
+## A step that comes late
+
+Times stay in order, so a late step was refused, and a feed that skipped one had lost it for good. Members that skipped different ones also fell out of step, since an ensemble goes by index.
+
+| Option | Verdict |
+| --- | --- |
+| Insert the step, and move the later ones | Every index that a reader holds would change its meaning. |
+| Store it at the end, and sort on reading | That was 0.6.0. A window then freed newer steps for it. |
+| Keep the gap as withdrawn steps, which an append takes already | It needs no new rule for placing. But each gap would count as a restart, which refuses tickets, ends served addresses and takes a moment of history. |
+| **Keep it as unwritten steps that have their times** | Chosen. It is what a `resize` with times makes, so readers, windows and cycles needed no change, and the log has no new rule. |
+
+`LabelsOfGap` says which times an append skips, and `PlaceSteps` gives a gap to the append that has its time. The simulator calls both. A time between two steps is refused, since otherwise no rule could say where the next gap's times lie. A run still begins with its first append, so a step that is earlier than that has no place.
+
 ## Choices at the edges
 
 - **A step that nobody has written since comes back whole when it is published.** It mixes nothing, and it is how a mistaken `unpublish` is undone.
@@ -103,3 +127,4 @@ After an earlier one, the read gives only what has been published again. We had 
 - While a cluster is still at level 6, a write to a freed step raises `Dropped`, and a step keeps the cells that are not written again.
 - A slow rank's `unpublish` that comes after the step has been published again is a restart like any other, and empties it. A step that is published before all ranks have written was not whole.
 - A variable that is published by itself before the rerun has written anything there keeps its old cells. That says what `keep_cells` says, and leaves the state of a restart that never covered it.
+- A late variable that is made after the `unpublish` has no withdrawn steps, so what it gets before the rerun is not withheld.

@@ -120,3 +120,19 @@ No healthy node was put in quarantine. At four times the pace the jobs' own mach
 - **A job's first read takes 55 ms,** about 20 round trips.
 - **Each read makes four requests to nodes,** one for each owner. On a network where packets are dear, that and the bytes set the capacity.
 - **The committer handles 5,100 packets a second,** five times the median node's. It will be the next machine to fill.
+
+## Lost packets
+
+The third question for separate machines: on 16 nodes with a round trip of 2 ms, does the main job stall under 0.16% with a 99th centile of 10 ms, and under 0.25% when 0.5% of the packets are lost?
+
+**It misses all three.** This was one run of a765bce7, with [the load and machines of the failover trials](failover.md#on-separate-machines). Each case lasted about a minute. The nodes lost the packets that they sent.
+
+| Stall, %; 99th centile, ms | Calm | 0.5% lost |
+| --- | --- | --- |
+| All eight machines of jobs | 0.75; 169 | 0.65; 150 |
+| Without the one whose host took 65% of its time | 0.41; 75 | 0.38; 84 |
+| The best machine, whose median read took 2.3 and 2.0 ms | 0.18; 20 | 0.17; 41 |
+| 0.6.0, on other machines | 0.40; 95 | 1.2; 263 |
+
+Lost packets no longer add to the stall, as far as this noise shows, though they doubled the best machine's tail. The calm stall follows the jobs' own machines, from 0.18 to 2.9%.
+No bare round trip was timed beside this run, so the store's share of it is not known.

@@ -1,1 +1,1 @@
-"""Replays a workload file against Upwell or a peer. replay.py is its command."""
+"""The programs that play a benchmark's clients: replay.py's, and those for many machines."""

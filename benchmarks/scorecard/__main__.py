@@ -90,7 +90,7 @@ def main() -> None:
     if args.list:
         for row in ROWS.values():
             what = (getattr(row.measure, "func", row.measure).__doc__ or "").partition("\n")[0]
-            print(f"{row.name:24}{what}{' On request.' * row.on_request}")
+            print(f"{row.name:26}{what}{' On request.' * row.on_request}")
         return
     work = args.work and args.work.resolve()
 

@@ -1,1 +1,1 @@
-"""What the drivers and the suites share."""
+"""What the drivers and the scorecard share."""

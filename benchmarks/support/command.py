@@ -23,10 +23,6 @@ def status(address: str) -> Json:
     return dict(json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout))
 
 
-def peak_resident_bytes(address: str) -> list[int]:
-    return [node["peak_resident_bytes_now"] for node in status(address)["nodes"]]
-
-
 def shape_flags(cluster: Json) -> list[str]:
     """For `up`, from a workload's header, with an archive that is not throttled."""
     sizes = [f"--memory={cluster['memory_mib']}MiB", f"--disk={cluster['disk_mib']}MiB"]

@@ -1,7 +1,9 @@
 // What a group says of its steps, its members and its cycles. docs/cycles.md has the rules.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,7 +26,8 @@ struct CycleRule {
 };
 
 struct Declarations {
-  std::string steps = {};  // Empty unless it was declared.
+  std::string steps = {};                                          // Empty unless it was declared.
+  std::map<std::string, std::chrono::nanoseconds> intervals = {};  // By dimension.
   std::vector<std::string> members = {};
   bool members_are_inferred = false;  // By the upgrade from 0.4.0, and nobody has confirmed them.
   // What it has as a cycle, from the `CycleRule` of the group above.

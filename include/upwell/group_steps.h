@@ -1,6 +1,7 @@
 // A group's run and members, taken together as one series of steps.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -32,6 +33,12 @@ struct NewSteps {
   bool starts_forwards = false;  // An earlier second time is refused, and begins no run backwards.
 };
 
+// Declares the group's steps as `edit::SetSteps` does, and that the times of its own run lie
+// `interval` apart. An append that comes early then leaves a gap, which keeps the place of each
+// missing step for a later append. Zero ends that.
+Result<Transaction> PlanSteps(const Cluster& cluster, const std::string& group,
+                              const std::string& dim, std::chrono::nanoseconds interval);
+
 // What one listing showed. Its methods add edits to a transaction, so each takes effect for
 // all the arrays at once.
 class GroupSteps {
@@ -61,6 +68,8 @@ class GroupSteps {
   const ArrayInfo* coordinate() const;
   // Those of its arrays that `LabelsOf` gives.
   std::set<std::uint64_t> labels() const;
+  // What has been declared for the run of its first array, or zero.
+  std::chrono::nanoseconds interval() const;
 
   // The steps that every array has published. Labels do not count, since a program often writes
   // them once, ahead of its run, and then publishes only its fields. Nor do late arrays. A group
@@ -132,6 +141,8 @@ class GroupSteps {
   std::shared_ptr<const Publication> publication_;
   std::shared_ptr<const Cluster> cluster_;  // Null if it was made from a listing alone.
   Declarations declared_;
+  std::map<std::string, std::chrono::nanoseconds>
+      intervals_;                 // By the group that has declared one.
   std::string inferred_members_;  // A covered group whose members nobody has confirmed, if any.
   bool dim_is_declared_ = true;
 };

@@ -28,12 +28,15 @@ enum class Code : std::uint8_t {
   kIoError = 14,           // A disk or the archive failed.
   kNoSpace = 15,           // A disk or the archive is full.
 
-  // The rest stay inside Upwell. No public call returns them.
+  // These stay inside Upwell. No public call returns them.
   kWrongNode = 16,     // Refresh the map, and ask another node.
   kVersionGone = 17,   // That state of the chunk cannot be had here. Start again from the newest.
   kOutdated = 18,      // The record had no effect. Build it again from the log's present state.
   kTrimmed = 19,       // Those batches are gone. Read the log again from its snapshot.
   kOtherCluster = 20,  // Another cluster answers at that address. Connect afresh.
+
+  // Public again, since the numbers above are taken.
+  kQuotaExceeded = 21,  // Free some of that name's room, or ask for more. Nothing changed.
 };
 
 std::string_view CodeName(Code code);

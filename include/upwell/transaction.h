@@ -202,7 +202,8 @@ using Edit =
 struct BoxWrite {
   std::uint64_t array = 0;
   Box box;
-  std::span<const std::byte> cells;  // Must stay unchanged until the commit returns.
+  std::span<const std::byte> cells;        // Must stay unchanged until the commit returns.
+  std::shared_ptr<const void> owner = {};  // Of the cells, if they are not the caller's.
 };
 
 struct RankRun;
@@ -263,6 +264,8 @@ struct Transaction {
   bool keeps_all_bits =
       false;  // Despite `ArraySpec::keep_bits`, for cells that were stored before.
   std::vector<AssumedLabels> assumed_labels = {};
+  // Coordinates whose written times may have been float32. All others are meant as they are.
+  std::vector<std::uint64_t> judged_times = {};
   std::map<std::size_t, LabelComparison> compared = {};  // By write. The client fills it in.
 };
 

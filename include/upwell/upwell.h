@@ -21,6 +21,7 @@
 #include "upwell/reduction.h"
 #include "upwell/result.h"
 #include "upwell/transaction.h"
+#include "upwell/usage.h"
 #include "upwell/user.h"
 
 namespace upwell {
@@ -34,8 +35,8 @@ struct ConnectOptions {
   std::function<bool()> interrupted;
   // Asking for more than the credentials were granted gives what they were granted.
   Priority priority = Priority::kNormal;
-  // Nothing is fetched ahead, for guesses or streams, while the process holds this much. Zero turns
-  // read-ahead off.
+  // Nothing is fetched ahead, for guesses or streams, while the process holds this much. It may
+  // keep a quarter as much again of the cells that it has read. Zero turns both off.
   std::int64_t read_ahead_bytes = std::int64_t{1} << 30;
   // Shown in place of the credentials' own token, by a service that acts for its callers.
   std::optional<std::string> token;
@@ -281,6 +282,13 @@ class Cluster {
   Status KeepHistory(const std::string& name, std::chrono::microseconds time) const;
   // Frees what only history holds of the name, for good.
   Status Purge(const std::string& name) const;
+
+  // Of an array or a group, which may have been deleted, or of "" for all. It includes every write
+  // that was acknowledged before the call.
+  Result<RoomUsage> UsageOf(const std::string& name = "") const;
+  // Writes that would take the name past it then fail with kQuotaExceeded. Nothing ends the quota.
+  // Needs the admin's token.
+  Status SetQuota(const std::string& name, std::optional<std::int64_t> bytes) const;
 
   // These take as long as they need, while the cluster answers. `progress` may be empty.
   using Progress = std::function<void(std::int64_t shards_left)>;

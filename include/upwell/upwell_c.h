@@ -34,7 +34,8 @@ typedef enum upwell_code {
   UPWELL_TIMED_OUT = 12,
   UPWELL_CANCELLED = 13,
   UPWELL_IO_ERROR = 14,
-  UPWELL_NO_SPACE = 15
+  UPWELL_NO_SPACE = 15,
+  UPWELL_QUOTA_EXCEEDED = 21
 } upwell_code;
 
 typedef struct upwell_cluster upwell_cluster;
@@ -93,6 +94,9 @@ upwell_code upwell_remove(const upwell_cluster* cluster, const char* name);
 upwell_code upwell_rename(const upwell_cluster* cluster, const char* from, const char* to);
 /* The same, and deletes in that commit whatever has the name `to`. */
 upwell_code upwell_replace(const upwell_cluster* cluster, const char* from, const char* to);
+/* How much room a name holds, as its quota counts it, and that quota, or -1 if it has none. */
+upwell_code upwell_usage(const upwell_cluster* cluster, const char* name, int64_t* charged_bytes,
+                         int64_t* quota_bytes);
 /* Blocks until an array or a group has the name. A negative `timeout_s` means no limit. */
 upwell_code upwell_wait_for_name(const upwell_cluster* cluster, const char* name, double timeout_s);
 void upwell_close(upwell_array* array);
@@ -182,6 +186,8 @@ upwell_code upwell_group_set_steps(const upwell_group* group, const char* dim);
 upwell_code upwell_group_set_members(const upwell_group* group, const char* patterns);
 upwell_code upwell_group_set_cycles(const upwell_group* group, const char* format, int64_t steps,
                                     const char* members, int64_t count);
+/* As `PlanSteps` in group_steps.h. An append may then leave a gap, if its step fits its time. */
+upwell_code upwell_group_set_interval(const upwell_group* group, const char* dim, double seconds);
 /* Deletes the cycles that are older than so many finished ones, from now on. 0 keeps all. */
 upwell_code upwell_group_retain_cycles(const upwell_group* group, int64_t cycles);
 /* Says that this cycle is whole. */

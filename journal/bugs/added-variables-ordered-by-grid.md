@@ -12,7 +12,7 @@ or comes first. So `(step, lead_time)` still joins a run along `step`.
 
 **Cost.** A variable `(step, time)` that joins a run which has only `step` needs `order="step"`.
 
-**Test.** `test_an_added_variable_is_ordered_as_its_run_but_not_as_a_grid` in `tests/python/test_open_datasets.py`.
+**Test.** `test_an_added_variable_is_ordered_as_its_run_but_not_as_a_grid` in `tests/python/reruns/test_open_datasets.py`.
 
 **Second fix.** Another tester showed that `sst(step, y, x)` was still ordered by `y` if `mask(y, x)` was stored first. By its dimensions alone it looks like
 `(member, step, x)` joining a run along `step`. So `steps_dim` in `ordering.py` now looks for signs. The stored dimension stays if it shows steps: by its name,
@@ -26,4 +26,4 @@ a run along `year`, and `(depth, obs)` a ship's track. Those now keep their orde
 
 **Its cost.** `(b, a, x)` added to `(a, x)` needs `order`, where 0.3.0 took `a`. A run that grows along `x` or `y`, with no dates, is taken for a grid.
 
-**Its tests.** `test_steps_that_are_added_to_a_grid_are_the_groups_steps` in `tests/python/test_joining.py`, and those named `test_an_added_variable_...` in `test_open_datasets.py`.
+**Its tests.** `test_steps_that_are_added_to_a_grid_are_the_groups_steps` in `tests/python/windows/test_joining.py`, and those named `test_an_added_variable_...` in `test_open_datasets.py`.

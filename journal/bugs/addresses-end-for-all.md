@@ -13,4 +13,4 @@ The remedies were only reasoned through, and none was built.
 
 `/current` gives an address that holds, and `/edr` and `/tiles` need none.
 
-**Tests.** These are expected to fail: `test_a_name_made_after_a_recovery_has_its_plain_address` in `tests/cluster/test_serve.py`, `test_an_address_opens_while_etcd_is_full` in `test_etcd_limits.py`, and the last of `tests/python/test_known_issues.py`.
+**Tests.** These are expected to fail: `test_a_name_made_after_a_recovery_has_its_plain_address` in `tests/cluster/test_serve.py`, `test_an_address_opens_while_etcd_is_full` in `test_etcd_limits.py`, and the last of `tests/python/serving/test_known_issues.py`.

@@ -13,4 +13,4 @@
 **Still open.** A part lists at most 1,024 labels, since the committer holds the parts of up to 30,000 ranks in memory. It lists none if it writes the whole coordinate, as every rank
 may do at every step. Those are still refused if they overlap unequal tiles. `test_long_tiles_that_agree_may_rewrite_labels` is expected to fail.
 
-**Tests.** `test_parts_that_agree_may_rewrite_labels` and `test_tiles_that_differ_in_one_label_are_refused` in `tests/python/test_parts_and_labels.py`.
+**Tests.** `test_parts_that_agree_may_rewrite_labels` and `test_tiles_that_differ_in_one_label_are_refused` in `tests/python/writers/test_parts_and_labels.py`.

@@ -5,4 +5,4 @@ A tester, which was a model, found it by comparing with PROJ, in `testers/connec
 ecCodes takes the pole from the sign of the true latitude, and ignores the message's flag. GRIB 1 has no such sign, so setting it would mend only GRIB 2.
 The import therefore asks ecCodes about the grid's mirror image in the north, and mirrors the answer back. Either the flag or the sign makes a grid southern.
 
-`tests/python/test_grib_poles.py` projects the stored places by the textbook formula, for both editions and all four directions.
+`tests/python/files/test_grib_poles.py` projects the stored places by the textbook formula, for both editions and all four directions.

@@ -16,4 +16,4 @@ by hand, and those that `to_upwell` packed or narrowed, which it notes. It does 
 append promises the values of a joint import. An array that 0.4.0 packed has no note, so in 0.5.0 it still gained the axis. Since then a packed
 array counts as rounded unless it is noted as imported. An import from Zarr by 0.5.0 or earlier has no such note either, so it keeps its field if the file's differs by less than its packing shows.
 
-**Tests.** `tests/python/test_asked_encoding.py` and `test_a_file_with_the_field_that_was_rounded_leaves_it_alone`.
+**Tests.** `tests/python/datasets/test_asked_encoding.py` and `test_a_file_with_the_field_that_was_rounded_leaves_it_alone`.

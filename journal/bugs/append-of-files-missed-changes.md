@@ -11,4 +11,4 @@ which covers the time while its cells are sent.
 
 **Cost.** A few more requests for each append. It was not timed.
 
-**Test.** `test_an_append_goes_by_the_dataset_as_it_is_at_its_commit` in `tests/python/test_series.py`.
+**Test.** `test_an_append_goes_by_the_dataset_as_it_is_at_its_commit` in `tests/python/files/test_series.py`.

@@ -9,5 +9,5 @@ gave no `upwell.Error`.
 
 **Cost.** None.
 
-**Test.** `test_an_append_that_cannot_read_the_dataset_says_why` in `tests/python/test_file_meanings.py`. The fault
+**Test.** `test_an_append_that_cannot_read_the_dataset_says_why` in `tests/python/files/test_file_meanings.py`. The fault
 tests no longer accept or unwrap `OSError` there.

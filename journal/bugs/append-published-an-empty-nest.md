@@ -13,4 +13,4 @@ refuses a member that gets no cells while another run of its group does.
 
 **Cost.** One pass over the edits of each commit, and over the boxes of one that appends to several runs.
 
-**Test.** `test_no_part_publishes_a_nest_that_none_has_written` in `tests/python/test_c_appends.py`.
+**Test.** `test_no_part_publishes_a_nest_that_none_has_written` in `tests/python/steps/test_c_appends.py`.

@@ -16,6 +16,6 @@ does not itself write.
 may change the labels. They do not see the labels that those write. New labels that are plain numbers are not compared
 with dates.
 
-**Tests.** `test_new_steps_must_have_the_labels_of_their_commit` and the four after it in `tests/python/test_values.py`.
+**Tests.** `test_new_steps_must_have_the_labels_of_their_commit` and the four after it in `tests/python/datasets/test_values.py`.
 
 Tickets and ranks were later [bound to their labels](part-outlives-its-labels.md), and [compared with each other](part-relabels-anothers-values.md).

@@ -12,4 +12,4 @@
 
 **Cost.** An old cell that lay outside its own file's range becomes valid if a later file's range holds it. xarray never masked it.
 
-**Test.** `test_a_valid_range_grows_with_the_files` in `tests/python/test_packings.py`.
+**Test.** `test_a_valid_range_grows_with_the_files` in `tests/python/datasets/test_packings.py`.

@@ -9,4 +9,4 @@
 **Fix.** At first, data that showed its target in its graph went in one commit. Now all blocks go through
 [a hidden copy](persisted-region-reads-own-writes.md).
 
-**Test.** `test_blocks_never_read_what_other_blocks_have_overwritten` in `tests/python/test_neighbours.py`.
+**Test.** `test_blocks_never_read_what_other_blocks_have_overwritten` in `tests/python/datasets/test_neighbours.py`.

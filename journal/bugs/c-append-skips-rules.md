@@ -13,4 +13,4 @@ for shared steps.
 **Cost.** For such a group, a refusal comes from the commit, and the append's edits follow the transaction's others. Times in other
 ranks' parts or in tickets are not compared.
 
-**Tests.** `tests/python/test_c_appends.py`.
+**Tests.** `tests/python/steps/test_c_appends.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Finding an array's coordinate takes two more requests for each group on the way. On a busy machine, in turn with 0.5.0 and three times each, a tiny write of labelled values took 28 to 44 ms, against 26 to 37.
 
-**Tests.** The last four of `tests/python/test_handles.py`, and `test_a_transaction_takes_only_handles_of_its_own_cluster`.
+**Tests.** The last four of `tests/python/arrays/test_handles.py`, and `test_a_transaction_takes_only_handles_of_its_own_cluster`.

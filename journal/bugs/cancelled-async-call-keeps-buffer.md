@@ -10,4 +10,4 @@
 
 **Cost.** A cancel takes as long as the call needs to notice it.
 
-**Test.** `tests/python/test_async.py`.
+**Test.** `tests/python/arrays/test_async.py`.

@@ -31,7 +31,7 @@ steps with those of the opening, and has the cells read again. Cells are given o
 brought the same count. After three such changes in a row, cells and labels are read from a snapshot, so a writer that keeps rewriting
 a coordinate cannot starve a reader.
 
-**Tests.** `tests/python/test_guarding.py` crosses eleven changes with five ways of opening. The suite `readers` in `tests/python/stateful`
+**Tests.** `tests/python/datasets/test_guarding.py` crosses eleven changes with five ways of opening. The suite `readers` in `tests/python/stateful`
 compares every reader with one model, and demands that an open one refuses exactly when it must.
 
 ## Cost

@@ -10,4 +10,4 @@ under the wrong stations.
 
 **Limit.** A label of which the same commit writes only some characters is not compared.
 
-**Test.** `test_labels_of_characters_are_compared_and_matched` in `tests/python/test_label_forms.py`.
+**Test.** `test_labels_of_characters_are_compared_and_matched` in `tests/python/datasets/test_label_forms.py`.

@@ -13,4 +13,4 @@ the background.
 **Cost.** None.
 
 **Test.** `AwayFromCommitter.ARankThatHasTimedOutDoesNotWaitAsLongToGiveUp`, and the third of
-`tests/python/test_moving_window.py`.
+`tests/python/windows/test_moving_window.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The last of `tests/python/test_inherited.py`.
+**Test.** The last of `tests/python/arrays/test_inherited.py`.

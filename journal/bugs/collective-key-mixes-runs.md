@@ -27,5 +27,5 @@ A rank cannot know whether the others will turn up in its own process. So it is 
 name for a run is "none", which no longer counts as a name. The elements of an LSF job array share one id, so their index is part of the name. Two programs inside one batch job, and two jobs that are handed one issued key, are still told apart only once a rank comes twice.
 
 **Tests.** `test_a_key_that_is_used_again_never_mixes_two_runs` and `test_a_failure_that_nobody_waited_for_fails_the_program` in
-`tests/python/test_collective.py`, which also has `test_a_chosen_key_joins_no_two_processes`. That replaces a test whose two jobs were one process, and so are now rightly one job.
+`tests/python/writers/test_collective.py`, which also has `test_a_chosen_key_joins_no_two_processes`. That replaces a test whose two jobs were one process, and so are now rightly one job.
 `test_a_c_program_fails_if_a_commit_that_it_never_waited_for_does` in `tests/cluster/test_installed_tree.py` has the calls that Fortran makes.

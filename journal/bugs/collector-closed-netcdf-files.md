@@ -7,7 +7,7 @@ main thread was inside HDF5, which is not thread-safe. The fix of [the overtaken
 
 **Fix.** The cache closes a file as it drops it, in the thread that reads.
 
-**Test.** `tests/python/test_open_files.py`.
+**Test.** `tests/python/files/test_open_files.py`.
 
 The same run failed `test_a_member_from_before_a_recovery_does_not_lead_after_a_power_cut`. That test recovered from a member of etcd that could be one batch behind
 when it was killed, and a node rightly refused that log. It now stops another member first, so that this one has every batch. Its checks are unchanged.

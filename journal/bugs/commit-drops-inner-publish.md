@@ -12,4 +12,4 @@ user had asked for by name. And other dates alone parted a group that was plainl
 
 **Cost.** The run's first `publish` also publishes that step of a climatology of the same length, as in 0.3.0.
 
-**Test.** `test_means_with_other_dates_that_are_written_with_their_run_are_published` in `tests/python/test_inner_groups.py`.
+**Test.** `test_means_with_other_dates_that_are_written_with_their_run_are_published` in `tests/python/steps/test_inner_groups.py`.

@@ -14,4 +14,4 @@ before it was written.
 
 **Cost.** A commit that adds variables to a running group reads that group's attributes once, and so does a window's first move.
 
-**Test.** The first two tests of `tests/python/test_joining.py`.
+**Test.** The first two tests of `tests/python/windows/test_joining.py`.

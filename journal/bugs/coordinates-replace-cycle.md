@@ -10,4 +10,4 @@
 
 **Cost.** Cycles that consist of coordinates alone do not expire by themselves.
 
-**Test.** `test_coordinates_alone_do_not_replace_a_cycle` in `tests/python/test_inner_groups.py`, which failed before.
+**Test.** `test_coordinates_alone_do_not_replace_a_cycle` in `tests/python/steps/test_inner_groups.py`, which failed before.

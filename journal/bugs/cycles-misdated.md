@@ -15,4 +15,4 @@ time is published as fill, and is the origin of units that all cycles share, sti
 
 **Cost.** An old cycle with an inner group that never published goes only if the names are dates.
 
-**Test.** The last three tests of `tests/python/test_retention.py`.
+**Test.** The last three tests of `tests/python/windows/test_retention.py`.

@@ -14,7 +14,7 @@ that it lacks from there, and is refused if steps among them have been withdrawn
 **Cost.** A netCDF client whose cookies are removed on the way cannot read a whole variable. Nor can it along any
 dimension past about the first 300, which fill the cookie.
 
-**Test.** The tests of netCDF clients and of the jar in `tests/python/test_open_clients.py`.
+**Test.** The tests of netCDF clients and of the jar in `tests/python/serving/test_open_clients.py`.
 
 The first version also refused withdrawn labels. The library fetches those together with its first read of anything,
 so every read failed.

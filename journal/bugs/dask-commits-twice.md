@@ -16,4 +16,4 @@ up makes a write that never ran look done.
 **Cost.** One question to the scheduler for each block, and a few bytes there for each write. To compute one `Delayed` twice
 on one scheduler writes once.
 
-**Test.** `test_a_write_that_dask_runs_again_commits_once` in `tests/python/test_planned_writes.py`.
+**Test.** `test_a_write_that_dask_runs_again_commits_once` in `tests/python/datasets/test_planned_writes.py`.

@@ -6,4 +6,4 @@ A tester, which was a model, found it in 0.3.0 (`tools/dask_hook_is_lost`).
 
 **Fix.** `local_callbacks` is wrapped. See [Leaning on dask and xarray](../dask-and-xarray.md).
 
-**Test.** `test_computations_that_overlap_are_foreseen_and_so_are_later_ones` in `tests/python/test_neighbours.py`.
+**Test.** `test_computations_that_overlap_are_foreseen_and_so_are_later_ones` in `tests/python/datasets/test_neighbours.py`.

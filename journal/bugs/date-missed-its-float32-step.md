@@ -8,4 +8,4 @@
 
 **Fix.** They use `MeantBy`, in `src/api/float_times.h`, as appends do.
 
-**Test.** `tests/python/test_float_dates.py`.
+**Test.** `tests/python/datasets/test_float_dates.py`.

@@ -12,5 +12,5 @@
 
 **Cost.** None.
 
-**Test.** `test_dates_count_from_before_the_year_one_as_cftime_does` in `tests/python/test_dropping.py`, whose four such cases failed before, as did
+**Test.** `test_dates_count_from_before_the_year_one_as_cftime_does` in `tests/python/windows/test_dropping.py`, whose four such cases failed before, as did
 `test_a_calendar_that_is_not_text_is_not_taken_for_the_standard_one`.

@@ -14,5 +14,5 @@ other ranks may be writing by then.
 every cell. One that set it afterwards must do the same, or set `missing_value`, which is taken once every step has been written
 to, and speaks only of stored cells. A first fix took `_FillValue` then too, and cells that were left out read as zero.
 
-**Tests.** `test_a_marker_is_refused_while_unwritten_cells_would_read_as_zero` in `tests/python/test_values.py`, and for
+**Tests.** `test_a_marker_is_refused_while_unwritten_cells_would_read_as_zero` in `tests/python/datasets/test_values.py`, and for
 C++ `tests/cluster/at_exit.cpp`.

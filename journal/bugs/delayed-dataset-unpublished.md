@@ -9,4 +9,4 @@ showed nothing.
 
 **Cost.** One more commit. A frame whose steps are to be published one by one must not be computed.
 
-**Test.** `test_a_delayed_dataset_publishes_its_steps_once_it_is_computed` in `tests/python/test_values.py`.
+**Test.** `test_a_delayed_dataset_publishes_its_steps_once_it_is_computed` in `tests/python/datasets/test_values.py`.

@@ -9,4 +9,4 @@ buffer all got the last one's cells.
 
 **Cost.** One copy in memory until it is computed.
 
-**Test.** `test_a_delayed_write_keeps_the_cells_of_its_call` in `tests/python/test_values.py`.
+**Test.** `test_a_delayed_write_keeps_the_cells_of_its_call` in `tests/python/datasets/test_values.py`.

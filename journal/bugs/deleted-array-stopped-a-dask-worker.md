@@ -10,4 +10,4 @@
 
 **Left.** The handle of a snapshot that has ended still raises as it is loaded, and so does any whose cluster cannot be reached.
 
-**Test.** `test_a_pickle_of_a_deleted_array_fails_only_when_it_is_used` in `tests/python/test_processes.py`. The test before it now expects its error from the read.
+**Test.** `test_a_pickle_of_a_deleted_array_fails_only_when_it_is_used` in `tests/python/arrays/test_processes.py`. The test before it now expects its error from the read.

@@ -11,4 +11,4 @@
 **Cost.** A program that meant `slice(None, -2)` must work the index out. Two tests of `test_dropping.py` did, and now give
 the same bound as 8.
 
-**Test.** `test_a_drop_refuses_bounds_that_count_from_the_end` in `tests/python/test_planned_writes.py`.
+**Test.** `test_a_drop_refuses_bounds_that_count_from_the_end` in `tests/python/datasets/test_planned_writes.py`.

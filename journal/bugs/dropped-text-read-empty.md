@@ -6,4 +6,4 @@
 
 **Fix.** `is_probe` tells xarray's own look from a user's by the caller. It costs a walk up the stack for that one cell.
 
-**Test.** `test_a_dropped_first_cell_of_text_is_refused_like_any_other` in `tests/python/test_steps.py`.
+**Test.** `test_a_dropped_first_cell_of_text_is_refused_like_any_other` in `tests/python/steps/test_steps.py`.

@@ -1,6 +1,6 @@
 # Values changed on their way into cells
 
-**Found** in 0.5.0 by a tester, which was a model. The scripts are in `testers/clients`, and the tests in `tests/python/test_stored_meanings.py`.
+**Found** in 0.5.0 by a tester, which was a model. The scripts are in `testers/clients`, and the tests in `tests/python/datasets/test_stored_meanings.py`.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

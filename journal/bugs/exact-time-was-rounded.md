@@ -1,4 +1,4 @@
-# An exact time was rounded like a float32 (partly open)
+# An exact time was rounded like a float32
 
 **Found** by a tester, which was a model. [An earlier fix](one-hour-was-two-times.md) caused it.
 
@@ -17,7 +17,13 @@ exact time is widened. A float64 may be a copy of a rough time, but we take it a
 
 Our first try noted every float64 that would be rounded, and five of 24 random series then held a time twice. Their clocks had drifted by up to 0.3 ms, and the note kept the drift. Such times are now left out.
 
-**Open.** A time that was stored before the series' first float32 cannot be told from a rough one, since 0.5.0 wrote no note. To tell them apart, each new coordinate would have to say that its notes are complete.
-And C, C++ and Fortran append without a note, as does a write by index.
+**Every language.** The noting was Python's, so C, C++, Fortran and writes by index had none. It is now `src/api/exact_times.cpp`, which an append calls before it places its steps, and which every commit passes.
+The default turned round with it: a written time is exact, unless the transaction says that it was a float32, which only Python can know. A write by index to a coordinate of dates costs one more barrier, since its handle may not have seen the note.
+We first meant to say "was a float32" with a condition on the note, which needs no new field. A second append in the same commit would then have failed for ever.
 
-**Tests.** `test_exact_times_stay_apart_after_float32_days`, the two after it, and `test_an_exact_time_is_not_taken_for_a_float32_however_it_comes`. `test_an_exact_time_that_came_first_is_not_taken_for_a_float32` is expected to fail.
+**A time that came first.** When an array takes floats that it has not had before, its stored times that would now be misread are noted as exact, in the same commit. That is right only if the array's notes tell of every float32 that it has taken.
+So a new coordinate is made with an empty note, and appended files now note their floats too, where the note does not cover them already. Stored times are no longer judged by the floats of the times that they are compared with.
+
+**Left.** Releases up to 0.6.0 kept no list of floats. In their series an exact 00:11:15 and the float32 of 00:10 are the same bytes with the same attributes, so no rule can tell them apart. They count as floats, which is the common case.
+
+**Tests.** `test_exact_times_stay_apart_after_float32_days` and the two after it, and the last four of `test_equal_times.py`.

@@ -18,4 +18,4 @@ equals bytes. So such arrays get a `missing_value` and an `_Encoding`, and xarra
 array of characters, and an existing test showed words changing their type though none was missing. An export now looks at words first.
 `upwell serve` describes an array without its cells, so it always adds the encoding.
 
-**Tests.** `tests/python/test_export_places.py` and `test_missing_characters_stay_missing_in_zarr`.
+**Tests.** `tests/python/exports/test_export_places.py` and `test_missing_characters_stay_missing_in_zarr`.

@@ -9,4 +9,4 @@ since it may lack the right to write beside its store, or have a whole bucket. A
 
 The tester's lead held too: an export replaced a store with another group's mirror inside it. That is refused, as is a store with an Icechunk repository.
 
-The tests are `tests/python/test_export_over_mirror.py`, and `test_an_export_is_refused_amid_a_mirrors_update` in `test_buckets.py`.
+The tests are `tests/python/exports/test_export_over_mirror.py`, and `test_an_export_is_refused_amid_a_mirrors_update` in `test_buckets.py`.

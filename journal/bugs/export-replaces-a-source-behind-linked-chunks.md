@@ -7,7 +7,7 @@ A tester, which was a model, found it with
 raised `DataLoss`.
 - Cause: The guard resolved the folder of a Zarr array, but not the links in it.
 - Fix: It also resolves every link below that folder.
-- Test: `tests/python/test_export_links.py`, which fails without the fix.
+- Test: `tests/python/exports/test_export_links.py`, which fails without the fix.
 - Cost and limits: The guard lists the folders of all attached local Zarr arrays, which was not
 timed. From reading: links of arrays that are hidden from the user are not seen, and a mirror
 matches arrays, not single linked chunks.

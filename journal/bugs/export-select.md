@@ -13,4 +13,4 @@ that comes twice. A selection of nothing is refused.
 **Cost.** Indices can no longer ask for an empty file.
 
 **Test.** `test_each_group_is_selected_by_its_own_dates` and `test_selections_add_up_and_an_empty_one_is_refused` in
-`tests/python/test_file_meanings.py`.
+`tests/python/files/test_file_meanings.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** The last two of `tests/python/test_planned_writes.py`.
+**Test.** The last two of `tests/python/datasets/test_planned_writes.py`.

@@ -14,4 +14,4 @@ refused if they would take withdrawn ones.
 
 **Cost.** The steps that replace withdrawn ones are copies, so they take room in the archive, and count towards the size of one commit.
 
-**Tests.** `test_the_files_of_a_restarted_run_take_its_withdrawn_steps` and the two after it, in `tests/python/test_attach.py`.
+**Tests.** `test_the_files_of_a_restarted_run_take_its_withdrawn_steps` and the two after it, in `tests/python/files/test_attach.py`.

@@ -11,4 +11,4 @@
 **Cost.** Most such arrays hold data, so a part lists their cells only if its own values go by them, or if there are at most 1,024 and it is a ticket, rank 0 or the committing call. That takes up to 10 KB for each array, and no request.
 Where another part goes by cells that are not listed, the commit is refused, and says to commit the labels first. It was not timed.
 
-**Test.** `test_first_labels_of_another_name_are_compared_between_parts` in `tests/python/test_needless_refusals.py`.
+**Test.** `test_first_labels_of_another_name_are_compared_between_parts` in `tests/python/datasets/test_needless_refusals.py`.

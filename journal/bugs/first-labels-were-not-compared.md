@@ -14,4 +14,4 @@ the ranks share 2^20 labels instead. Each gets at least 1,024. Rank 0 and a tick
 **Cost.** About 10 bytes in the part for each such label. Labels past the limit are refused, unless they are committed first.
 A committer of 0.5.0 does not compare ranks' assumptions.
 
-**Tests.** The last four of `tests/python/test_parts_and_labels.py`. The very last shows the limit, and is expected to fail.
+**Tests.** The last four of `tests/python/writers/test_parts_and_labels.py`. The very last shows the limit, and is expected to fail.

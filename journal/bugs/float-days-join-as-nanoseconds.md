@@ -11,4 +11,4 @@ A series promises the values that xarray reads from each file alone, and appends
 **Fix.** Such dates, and only they, become float64 seconds. Their fractions of a second are float32's errors, which dwarf the nanoseconds that change. They are told by their values, since a float64 variable may hold them too.
 Doing so for all floats of days failed 5 of the random series, in one of which a real millisecond changed by 512 ns.
 
-**Test.** `test_float32_days_are_joined_in_units_that_other_tools_know` in `tests/python/test_series.py`.
+**Test.** `test_float32_days_are_joined_in_units_that_other_tools_know` in `tests/python/files/test_series.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The first of `tests/python/test_inherited.py`.
+**Test.** The first of `tests/python/arrays/test_inherited.py`.

@@ -15,4 +15,4 @@ A coordinate `time` along `valid_time` was the other way to keep spans, but the 
 
 **Cost.** An append of another level or member, which gave that label a time axis, is refused. A dataset from 0.5.0 gains no bottoms or spans, so appends to it cannot be checked for those.
 
-**Tests.** `tests/python/test_grib.py`.
+**Tests.** `tests/python/files/test_grib.py`.

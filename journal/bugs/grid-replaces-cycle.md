@@ -8,4 +8,4 @@
 
 **Fix.** Where there are none, the variables that have the dimension count, and have begun once they have published a row.
 
-**Test.** `test_a_grid_alone_does_not_replace_a_cycle_that_is_ordered_by_rows` in `tests/python/test_inner_groups.py`.
+**Test.** `test_a_grid_alone_does_not_replace_a_cycle_that_is_ordered_by_rows` in `tests/python/steps/test_inner_groups.py`.

@@ -12,7 +12,7 @@ Where no cycle publishes, it must hold one of each. An undated cycle that has pu
 
 **Cost.** An unpublished cycle whose variables the later ones lack may have to be deleted by hand.
 
-**Test.** `test_what_is_static_does_not_replace_a_cycle_with_no_published_step` in `tests/python/test_inner_groups.py`.
+**Test.** `test_what_is_static_does_not_replace_a_cycle_with_no_published_step` in `tests/python/steps/test_inner_groups.py`.
 
 **A second case.** Another tester showed that a dated climatology alone deleted a cycle whose steps are no dates, such as lead times, published or not. A newer cycle whose dates lie
 before the older one's name must now have published one of that one's variables with the most dimensions. `test_a_climatology_does_not_replace_a_cycle_without_dates` shows it.

@@ -10,4 +10,4 @@ overwrote every cell.
 
 **Cost.** A NumPy date or bool is no longer compared with the cells. Compare `a[...]`.
 
-**Test.** `test_the_comparison_of_a_handle_is_no_index` in `tests/python/test_values.py`.
+**Test.** `test_the_comparison_of_a_handle_is_no_index` in `tests/python/datasets/test_values.py`.

@@ -10,4 +10,4 @@
 **Fix.** Groups have ids, and handles and URLs hold [a reference](../group-rules.md#references). A handle that was opened before the upgrade
 ended goes by its name for life.
 
-**Tests.** `tests/python/test_handles.py`.
+**Tests.** `tests/python/arrays/test_handles.py`.

@@ -1,6 +1,6 @@
 # Imports and exports that left out or mislabelled data in silence
 
-A tester, which was a model, found these. The scripts and leads are in [testers/connectors](../testers/connectors/NOTES.md).
+A tester, which was a model, found these. The scripts and leads are in [testers/connectors](../testers/connectors.md).
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -10,7 +10,7 @@ A tester, which was a model, found these. The scripts and leads are in [testers/
 | A lead: variables stood side by side under `time` and an `ocean_time` with other dates. | Only variables of one name were compared. | Files that share a dimension but no time along it must agree in one pair of their times. |
 | A lead: a series called a file's maxima means, or gave it another `standard_name`. | The first file's attributes were taken unchecked. | Files that name different quantities, or methods along the series, are refused. |
 
-The tests are `tests/python/test_whole_sources.py`, and the last one of `test_export_steps.py`.
+The tests are `tests/python/files/test_whole_sources.py`, and the last one of `test_export_steps.py`.
 
 Three leads were read, and left as they are. A file that lacks the stored `height` or grid mapping contradicts nothing, and neither does another list of `coordinates`.
 A late integer variable's withdrawn step is exported as its fill, which is what the manual says, and what xarray reads from the cluster.

@@ -15,4 +15,4 @@
 
 **Left.** Times alone cannot tell a mean that follows its state from one that precedes the next. If only the means have their times stored ahead, they are taken to follow. Stamp each with the end of its period to avoid that.
 
-**Tests.** `tests/python/test_random_nests.py` compares seven kinds of nest with the rule by time. `test_nests.py` has the rest.
+**Tests.** `tests/python/steps/test_random_nests.py` compares seven kinds of nest with the rule by time. `test_nests.py` has the rest.

@@ -11,4 +11,4 @@ the tickets are added. A labelled resize still names the step that the tickets h
 
 **Cost.** Tickets are parsed up to twice more.
 
-**Test.** `test_indices_see_the_resizes_of_tickets` in `tests/python/test_planned_writes.py`.
+**Test.** `test_indices_see_the_resizes_of_tickets` in `tests/python/datasets/test_planned_writes.py`.

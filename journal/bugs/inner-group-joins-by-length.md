@@ -27,4 +27,4 @@ its steps. A commit that publishes looks at the groups below its own, and publis
 `test_a_restart_covers_an_undated_nest_that_has_run_ahead` showed that, until [runs went by coordinates alone](../declared-datasets.md). An undated group that is made while the lengths are equal is a late variable, as the run's coordinate governs it. A climatology
 beside the members, and not in one, [still counts as a member](neighbour-holds-up-ensemble.md) for waits and restarts.
 
-**Tests.** `tests/python/test_inner_groups.py`.
+**Tests.** `tests/python/steps/test_inner_groups.py`.

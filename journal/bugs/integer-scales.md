@@ -12,4 +12,4 @@ them left the factors out for any other type.
 
 **Cost.** Such a series is joined as float64, and `upwell serve` now unpacks such a variable too.
 
-**Test.** `test_each_file_is_unpacked_by_its_own_integer_scale` and the test after it, in `tests/python/test_file_meanings.py`.
+**Test.** `test_each_file_is_unpacked_by_its_own_integer_scale` and the test after it, in `tests/python/files/test_file_meanings.py`.

@@ -19,4 +19,4 @@ needs only the gate.
 twice meanwhile. If that task's worker dies, the write ends with `OutcomeUnknown`. A `Delayed` that fails and is never
 run again leaves its copy in `.staging`. A dataset from dask arrays takes one more commit. None of this was timed.
 
-**Test.** `test_late_blocks_of_a_failed_write_land_nowhere` and the two tests after it, in `tests/python/test_planned_writes.py`.
+**Test.** `test_late_blocks_of_a_failed_write_land_nowhere` and the two tests after it, in `tests/python/datasets/test_planned_writes.py`.

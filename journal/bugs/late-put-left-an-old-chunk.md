@@ -50,4 +50,4 @@ One that was paused earlier is fenced. If it stops after that point, the next ex
 **Still open.** In S3 a mirror's chunk is wrong from a late request until the next update. Conditions cannot end that, not even S3's new one on deletions. They ask whether the object has changed, and the harm is done where the rival found it
 right and left it alone. To refuse as an export does would not help either. The mirror is public already, so the request would spoil it all the same, and no update would then mend it.
 
-**Tests.** `tests/python/test_buckets.py` holds up each request of an update or an export in turn, and `test_overtaken_mirror.py` does so in a directory.
+**Tests.** `tests/python/exports/test_buckets.py` holds up each request of an update or an export in turn, and `test_overtaken_mirror.py` does so in a directory.

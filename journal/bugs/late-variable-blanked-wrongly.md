@@ -12,5 +12,5 @@ diagnostic had been computed again, exports and `published=True` showed fill for
 
 **Cost.** None.
 
-**Test.** `test_a_late_variable_that_is_written_again_shows` in `tests/python/test_open_datasets.py`, and
-`test_a_late_variable_is_served_without_its_withdrawn_cells` in `tests/python/test_open_clients.py`.
+**Test.** `test_a_late_variable_that_is_written_again_shows` in `tests/python/reruns/test_open_datasets.py`, and
+`test_a_late_variable_is_served_without_its_withdrawn_cells` in `tests/python/serving/test_open_clients.py`.

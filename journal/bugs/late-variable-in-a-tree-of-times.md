@@ -9,4 +9,4 @@
 **Fix.** It also does if its coordinate has grown, and an inner group that shares its steps has published one. Times that were stored ahead do not grow,
 so members that start one after another beneath them are still waited for.
 
-**Test.** `test_a_variable_is_late_in_a_tree_that_has_only_times_in_its_root` in `tests/python/test_inner_groups.py`.
+**Test.** `test_a_variable_is_late_in_a_tree_that_has_only_times_in_its_root` in `tests/python/steps/test_inner_groups.py`.

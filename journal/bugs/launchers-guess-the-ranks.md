@@ -14,4 +14,4 @@ Ignoring just a job's bare id would not have done, since two programs under one 
 bring the missing ranks. Refusing every chosen key in a job would have broken the manual's own example in a notebook under Slurm. So in a job, and only there, a write waits 2 s for the
 process's other ranks, and then raises `InvalidArgument` with the remedy. The variables decide only how soon it fails.
 
-**Tests.** `test_two_programs_of_one_job_are_refused_a_chosen_key` and `test_an_issued_key_joins_processes_of_any_jobs` in `tests/python/test_collective.py`. Both fail on 0.5.0.
+**Tests.** `test_two_programs_of_one_job_are_refused_a_chosen_key` and `test_an_issued_key_joins_processes_of_any_jobs` in `tests/python/writers/test_collective.py`. Both fail on 0.5.0.

@@ -12,4 +12,4 @@ is done once for every array that is attached along another dimension than its o
 
 **Cost.** Each such attach rebuilds the whole layout. Snapshots that 0.3.0 took of a wrong layout stay wrong.
 
-**Test.** `tests/python/test_attached_layouts.py`, and `References.LayoutsOfAttachedArraysAreBuiltAgainWhenTheLevelRises`.
+**Test.** `tests/python/files/test_attached_layouts.py`, and `References.LayoutsOfAttachedArraysAreBuiltAgainWhenTheLevelRises`.

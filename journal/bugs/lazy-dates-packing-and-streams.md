@@ -1,6 +1,6 @@
 # Three lazy reads that differed from plain ones
 
-**Found by** a tester, which was a model. The tests are in `tests/python/test_lazy_values.py`.
+**Found by** a tester, which was a model. The tests are in `tests/python/datasets/test_lazy_values.py`.
 
 ## Dates past 2262 wrapped in dask
 

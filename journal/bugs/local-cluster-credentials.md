@@ -8,4 +8,4 @@ A tester, which was a model, found it in 0.3.0 (`tools/local_cluster_ignores_own
 **Fix.** They are passed over if they are known to be for another cluster: if `up` inherited them, or if their
 authority differs.
 
-**Test.** `test_a_cluster_inside_a_job_uses_its_own_credentials_and_the_home` in `tests/python/test_local.py`.
+**Test.** `test_a_cluster_inside_a_job_uses_its_own_credentials_and_the_home` in `tests/python/arrays/test_local.py`.

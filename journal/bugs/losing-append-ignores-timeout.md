@@ -11,4 +11,4 @@ timeout, so neither a large append nor a suspended process fails at its first lo
 
 **Cost.** Under heavy contention an append gives up sooner than before.
 
-**Test.** `tests/python/test_losing_append.py`.
+**Test.** `tests/python/steps/test_losing_append.py`.

@@ -10,4 +10,4 @@ netCDF4 was stored as -999, or as 0 if packed.
 **Cost.** Masked integers with no marker are refused. xarray would make floats of them, but the type is chosen before
 any block is computed.
 
-**Test.** `test_masked_blocks_of_dask_read_back_as_xarray_computes_them` in `tests/python/test_values.py`.
+**Test.** `test_masked_blocks_of_dask_read_back_as_xarray_computes_them` in `tests/python/datasets/test_values.py`.

@@ -9,7 +9,7 @@ packed numbers and times.
 
 **Cost.** Such integers need an encoding without a marker, or a plain handle.
 
-**Test.** `test_integers_that_xarray_would_round_for_their_marker_are_refused` in `tests/python/test_values.py`.
+**Test.** `test_integers_that_xarray_would_round_for_their_marker_are_refused` in `tests/python/datasets/test_values.py`.
 
 **Neighbours that were left.** Five more silent values had been admitted, and each is what the manual promises. Plain
 assignment truncates as NumPy's does. netCDF's undeclared default fill is data, and a cell that equals `_FillValue` is

@@ -16,4 +16,4 @@ The first try at the rights expected a listing of the parent to be denied. It su
 **Cost.** A mirror that is run anew reads its arrays of words that have markers. An update of an Icechunk directory lists it three times. Neither was timed. Icechunk replaces the small file that names the tip before that is synced,
 so a power cut in that instant can still damage it on a file system that does not order a rename after the data. No real power cut was tried.
 
-**Tests.** `tests/python/test_mirror.py` and `tests/cluster/test_mirror_faults.py`.
+**Tests.** `tests/python/exports/test_mirror.py` and `tests/cluster/test_mirror_faults.py`.

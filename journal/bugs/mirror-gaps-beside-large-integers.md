@@ -21,4 +21,4 @@ To cut the dropped steps off would move all chunks at each step of a window, und
 
 **Cost.** Such an array stops its whole mirror until then. If its form was about to change, a plain store lacks it meanwhile.
 
-**Test.** `test_large_integers_beside_a_gap_...` in `tests/python/test_mirror.py`.
+**Test.** `test_large_integers_beside_a_gap_...` in `tests/python/exports/test_mirror.py`.

@@ -14,4 +14,4 @@ speak of time. They also refuse an array that has grown and is not written to it
 
 That first held for every group, and the mirror's random test then failed on a sparse field beside its cycles. So a group that has cycles, or lies in a run, is taken for static. It also held for arrays that had never grown, until a tester showed that a depth whose last rows are land stopped a whole mirror. That part was undone, so a run that is made at its full length still passes for static fields.
 
-**Tests.** In `tests/python/test_mirror.py`: `test_steps_along_an_undeclared_time_are_not_shown_unasked` and the two after it, and `test_a_step_that_fills_a_gap_is_never_half_there`.
+**Tests.** In `tests/python/exports/test_mirror.py`: `test_steps_along_an_undeclared_time_are_not_shown_unasked` and the two after it, and `test_a_step_that_fills_a_gap_is_never_half_there`.

@@ -8,4 +8,4 @@
 
 **Fix.** `_counted` has cftime count them. They must still read back as the same dates.
 
-**Test.** `test_times_that_count_months_or_years_are_appended` in `tests/python/test_series.py`.
+**Test.** `test_times_that_count_months_or_years_are_appended` in `tests/python/files/test_series.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Each such request reads the track's coordinates, within the usual limit of load. It was not timed.
 
-**Test.** `test_a_mooring_gives_all_its_steps_at_a_place_with_their_times` in `tests/python/test_series_and_tiles.py`.
+**Test.** `test_a_mooring_gives_all_its_steps_at_a_place_with_their_times` in `tests/python/serving/test_series_and_tiles.py`.

@@ -10,5 +10,5 @@ refused if a dimension would lie along another.
 
 **Cost.** A transaction now refuses such a value at its commit, and not in `write`.
 
-**Test.** `test_named_values_land_where_xarray_puts_them_or_are_refused` in `tests/python/test_values.py` tries every
+**Test.** `test_named_values_land_where_xarray_puts_them_or_are_refused` in `tests/python/datasets/test_values.py` tries every
 order against xarray.

@@ -21,4 +21,4 @@ but to wait: a wrong guess would hand out a step that a member has not written, 
 
 So the program has to say which it means, by storing the climatology inside a member or outside the group that is waited on.
 
-**Test.** `test_a_neighbour_with_other_dates_does_not_hold_up_an_ensemble` in `tests/python/test_inner_groups.py` was expected to fail. [Declaring the members](../declared-datasets.md) has fixed it.
+**Test.** `test_a_neighbour_with_other_dates_does_not_hold_up_an_ensemble` in `tests/python/steps/test_inner_groups.py` was expected to fail. [Declaring the members](../declared-datasets.md) has fixed it.

@@ -10,4 +10,4 @@
 
 Joining the tiles as a series would also have mended the ranges, but it would make floats of integers, and drop the `_FillValue`.
 
-**Tests.** The last three in `tests/python/test_ranks.py`. The first version of the halo's test passed without the fix, since its halos held fill.
+**Tests.** The last three in `tests/python/files/test_ranks.py`. The first version of the halo's test passed without the fix, since its halos held fill.

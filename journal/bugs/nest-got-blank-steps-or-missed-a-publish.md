@@ -15,4 +15,4 @@ The cost: a program that resized a run with its times, and then wrote a member's
 
 **Open.** A cycle with a coarser member never has `steps` steps in it, and so never finishes by itself. The log reads no times, and to pass over the member would free the last cycle on a guess. Call `finish()`.
 
-**Tests.** Four in `tests/python/test_nests.py`. The tester's script for `publish` prints "fine" but exits with 1, since it never waits for its second rank's refusal.
+**Tests.** Four in `tests/python/steps/test_nests.py`. The tester's script for `publish` prints "fine" but exits with 1, since it never waits for its second rank's refusal.

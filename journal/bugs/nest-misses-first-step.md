@@ -11,5 +11,5 @@ Reading the code showed the opposite case: a transaction that added and publishe
 
 **Cost.** While a cluster has 0.3.0 nodes, a part publishes the step outright, and is refused if it does not exist by then.
 
-**Tests.** `test_a_nest_that_another_part_begins_has_its_first_step_published` in `tests/python/test_c_appends.py`, and
-`test_a_first_step_is_added_and_published_at_once_beside_an_empty_inner_group` in `tests/python/test_inner_groups.py`.
+**Tests.** `test_a_nest_that_another_part_begins_has_its_first_step_published` in `tests/python/steps/test_c_appends.py`, and
+`test_a_first_step_is_added_and_published_at_once_beside_an_empty_inner_group` in `tests/python/steps/test_inner_groups.py`.

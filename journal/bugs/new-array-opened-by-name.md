@@ -12,4 +12,4 @@ that id. If it cannot, the error is `OutcomeUnknown`.
 
 **Cost.** None. While the committer runs 0.3.0 the name is still used, and for groups until the upgrade is finished.
 
-**Test.** `test_a_new_handle_is_to_what_the_call_made` in `tests/python/test_planned_writes.py`.
+**Test.** `test_a_new_handle_is_to_what_the_call_made` in `tests/python/datasets/test_planned_writes.py`.

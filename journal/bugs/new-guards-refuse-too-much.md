@@ -19,7 +19,7 @@ The server remembers no client, so from level 6 the log's write marks keep each 
 
 **Cost.** An older address sorts the cells of each request for the older steps. The marks keep 8 KiB of ranges for each array and kind of address, and past that the oldest addresses end as before. `/current` gives a new address after each change.
 
-**Tests.** The first four of `tests/python/test_served_values.py`, and the last of `test_needless_refusals.py`.
+**Tests.** The first four of `tests/python/serving/test_served_values.py`, and the last of `test_needless_refusals.py`.
 
 ## A restart spoiled earlier steps of a large label
 
@@ -45,6 +45,8 @@ The first idea was to try the stored label's rounding too. That would also have 
 
 **Cost.** Tiles of a float64 coordinate that overlap are refused if clients of both 0.5.0 and 0.6.0 rewrite them in one commit.
 
-**Tests.** The first two of `tests/python/test_needless_refusals.py`.
+**Open.** Dates still differ from the same times in `float32` days, and -0 from 0. `test_a_ticket_agrees_with_later_labels_of_other_bits` is expected to fail.
 
-A [tester](../testers/part-fixes), which was a model, then found that a server of 0.5.0 beside upgraded nodes no longer ended an address for a new valid range, since it does not read the list of ranges. Replies now count those changes in `changed_at`, and give newer clients the exact one apart (`MarksToSend`, with a test of that name).
+**Tests.** The two of `tests/python/datasets/test_needless_refusals.py` with labels of a wider type.
+
+A [tester](../testers/part-fixes.md), which was a model, then found that a server of 0.5.0 beside upgraded nodes no longer ended an address for a new valid range, since it does not read the list of ranges. Replies now count those changes in `changed_at`, and give newer clients the exact one apart (`MarksToSend`, with a test of that name).

@@ -15,4 +15,4 @@ retries, until the quick path was found.
 
 **Cost.** A read of a step that really was dropped may take a snapshot before it fails.
 
-**Test.** The first two of `tests/python/test_moving_window.py`.
+**Test.** The first two of `tests/python/windows/test_moving_window.py`.

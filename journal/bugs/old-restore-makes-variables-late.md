@@ -9,4 +9,4 @@
 **Fix.** An array that is created in a restore's staging group is late only if its client says so. The log knows that group by its name,
 which is all that 0.3.0 tells it. So an old restore of a new backup makes every variable count, as 0.3.0 would. It costs nothing.
 
-**Test.** `test_the_restore_of_an_earlier_release_makes_no_variable_late` in `tests/python/test_joining.py`, which makes the same edits.
+**Test.** `test_the_restore_of_an_earlier_release_makes_no_variable_late` in `tests/python/windows/test_joining.py`, which makes the same edits.

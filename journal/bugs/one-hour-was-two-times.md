@@ -37,4 +37,4 @@ Origins that give the same fractions share two entries, so a daily bulletin's no
 **Left.** A clock that has drifted further is still another time, and so is a round time that lies just halfway between two floats.
 In an array that has taken float32 times, a stored exact time that equals the float32 of a round time cannot be told from it. An exported file has no note, nor has a dataset after `drop_encoding`.
 
-**Tests.** `tests/python/test_equal_times.py`, whose last two are seeded property tests. Their origins lie whole steps before the first. With odd seconds, and then with odd minutes, one seed met the halfway case and failed.
+**Tests.** `tests/python/datasets/test_equal_times.py`, whose last two are seeded property tests. Their origins lie whole steps before the first. With odd seconds, and then with odd minutes, one seed met the halfway case and failed.

@@ -10,4 +10,4 @@ a value whose time index had one other hour, while `sst[0:1] = value` was refuse
 **Cost.** To spread one labelled step over others, give its `.values`. A scalar coordinate is no index, and is still not
 compared.
 
-**Test.** `test_an_index_of_one_label_is_compared` in `tests/python/test_label_forms.py`.
+**Test.** `test_an_index_of_one_label_is_compared` in `tests/python/datasets/test_label_forms.py`.

@@ -12,4 +12,4 @@ far as float32 holds them.
 **Cost.** Two spellings of one `crs_wkt` are refused, and need `--skip`.
 
 **Test.** `test_files_of_other_projections_are_not_joined`, and the two after it, in
-`tests/python/test_file_meanings.py`.
+`tests/python/files/test_file_meanings.py`.

@@ -11,5 +11,5 @@ arrays by id.
 **Cost.** Each block is a commit that edits the catalog. On a busy machine 256 MiB took 1.8 to 2.1 s, against 1.2 to
 1.8 s (three runs each).
 
-**Test.** `test_an_import_that_was_overtaken_writes_no_more` in `tests/python/test_file_meanings.py`. The fixture
+**Test.** `test_an_import_that_was_overtaken_writes_no_more` in `tests/python/files/test_file_meanings.py`. The fixture
 `stopped_import` now fails a block in `_write`, since imports no longer assign to the array.

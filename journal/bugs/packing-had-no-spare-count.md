@@ -12,4 +12,4 @@
 
 **Cost.** Such cells take twice the memory, also in exports. xarray unpacks 32-bit counts to float64, so the last digits may differ from the file's float32.
 
-**Tests.** `test_unwritten_packed_cells_are_missing`, which no longer excuses the case, and the two after it in `tests/python/test_lazy_values.py`.
+**Tests.** `test_unwritten_packed_cells_are_missing`, which no longer excuses the case, and the two after it in `tests/python/datasets/test_lazy_values.py`.

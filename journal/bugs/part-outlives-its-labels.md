@@ -11,4 +11,4 @@ then wrote hour 12's cells over it.
 
 **Cost.** Such a part is refused after any restart of its group, also one that leaves its own steps alone, and must be made again.
 
-**Test.** `test_a_part_commits_only_under_the_labels_of_its_values` in `tests/python/test_parts.py`.
+**Test.** `test_a_part_commits_only_under_the_labels_of_its_values` in `tests/python/writers/test_parts.py`.

@@ -15,4 +15,4 @@ Writes from every language are noted, in `AddPartConditions`.
 
 **Left.** Labels that are written for the first time are not compared with another part's values, as they are not with an earlier commit's.
 
-**Tests.** `test_no_part_rewrites_the_labels_of_anothers_values` in `tests/python/test_parts_and_labels.py`.
+**Tests.** `test_no_part_rewrites_the_labels_of_anothers_values` in `tests/python/writers/test_parts_and_labels.py`.

@@ -14,5 +14,5 @@ had been published. Two parts of one commit that added different steps also both
 **Cost.** Any growth or withdrawal refuses such a part, and the parts must be made again. Each append hashes its cells. A
 committer of 0.3.0 checks only the shape.
 
-**Test.** The first three of `tests/python/test_planned_writes.py`. The script was adapted to wait for both ranks, since a
+**Test.** The first three of `tests/python/datasets/test_planned_writes.py`. The script was adapted to wait for both ranks, since a
 rank that is never asked about its failure makes the exit status 1.

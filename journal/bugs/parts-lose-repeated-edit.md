@@ -16,4 +16,4 @@ Rejected: keeping only the last. An edit between them may depend on the first.
 
 **Cost.** A merged list may be up to twice as long.
 
-**Test.** `test_the_last_edit_of_the_parts_wins` and the test after it, in `tests/python/test_planned_writes.py`.
+**Test.** `test_the_last_edit_of_the_parts_wins` and the test after it, in `tests/python/datasets/test_planned_writes.py`.

@@ -12,4 +12,4 @@ Having the log compare the final shape was the other choice for the first two. B
 
 **Cost.** A write that counts from a late variable's end looks up its run first. A committer of 0.5.0 does not compare the ends of a collective write.
 
-**Tests.** `tests/python/test_parts_and_ends.py`. The tester's script for the ranks finds the cells right, but still exits with 1, since it waits for only one of the refused ranks.
+**Tests.** `tests/python/writers/test_parts_and_ends.py`. The tester's script for the ranks finds the cells right, but still exits with 1, since it waits for only one of the refused ranks.

@@ -8,4 +8,4 @@ variable gave the persisted cells.
 **Fix.** `persist` gives results that come from a cluster new names, at the cost of one layer of tasks. [Leaning on dask
 and xarray](../dask-and-xarray.md) has what did not work.
 
-**Test.** `test_a_persisted_copy_leaves_its_original_fresh` in `tests/python/test_neighbours.py`.
+**Test.** `test_a_persisted_copy_leaves_its_original_fresh` in `tests/python/datasets/test_neighbours.py`.

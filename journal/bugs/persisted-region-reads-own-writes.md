@@ -15,4 +15,4 @@ overwritten until all are there.
 
 **Cost.** That of the copy. Beside dask arrays, cells in memory now wait for the `Delayed` too.
 
-**Test.** `test_blocks_wait_for_hidden_reads_of_their_cells` and the test after it, in `tests/python/test_planned_writes.py`.
+**Test.** `test_blocks_wait_for_hidden_reads_of_their_cells` and the test after it, in `tests/python/datasets/test_planned_writes.py`.

@@ -11,4 +11,4 @@ releases it.
 
 **Cost.** A worker that has dropped all its copies opens the snapshot again for the next task.
 
-**Test.** The second of `tests/python/test_inherited.py`.
+**Test.** The second of `tests/python/arrays/test_inherited.py`.

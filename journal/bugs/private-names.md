@@ -7,4 +7,4 @@ A tester, which was a model, found it in 0.3.0 (`tools/private_names_break_open`
 **Fix.** They sit behind `only_for_speed`, so losing one costs only speed. See [Leaning on dask and
 xarray](../dask-and-xarray.md).
 
-**Test.** `test_private_names_are_needed_only_for_speed` in `tests/python/test_neighbours.py`.
+**Test.** `test_private_names_are_needed_only_for_speed` in `tests/python/datasets/test_neighbours.py`.

@@ -11,4 +11,4 @@
 
 **Open.** A later or coarser nest looks like a slow member, so the run's `publish` is refused until the nest has stored a time that differs. Means that are one short at the first publish are each published a step late.
 
-**Tests.** `test_a_publish_does_not_pass_over_a_slow_member` and `test_no_mean_is_skipped_for_having_been_one_short`. Both open cases have an expected failure in `tests/python/test_nests.py`.
+**Tests.** `test_a_publish_does_not_pass_over_a_slow_member` and `test_no_mean_is_skipped_for_having_been_one_short`. Both open cases have an expected failure in `tests/python/steps/test_nests.py`.

@@ -13,4 +13,4 @@ The check begins once the dataset is decoded, and spares the index, so that a re
 
 **Cost.** With `published=True`, each read of such a late or otherwise ordered variable asks the cluster once or twice more.
 
-**Test.** The first four in `tests/python/test_open_datasets.py`.
+**Test.** The first four in `tests/python/reruns/test_open_datasets.py`.

@@ -12,4 +12,4 @@ open dataset refused its cells when those times changed.
 
 **Cost.** None.
 
-**Test.** The two tests of `with_own_steps` in `tests/python/test_open_datasets.py`.
+**Test.** The two tests of `with_own_steps` in `tests/python/reruns/test_open_datasets.py`.

@@ -19,4 +19,4 @@ one, so a watch of `attach` or of another waiting replacement is shared while it
 is never computed now blocks those too.
 
 **Test.** `test_a_dataset_that_waits_to_be_replaced_refuses_other_writes` and the three tests after it, in
-`tests/python/test_planned_writes.py`.
+`tests/python/datasets/test_planned_writes.py`.

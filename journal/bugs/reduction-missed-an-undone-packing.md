@@ -8,4 +8,4 @@
 
 **Cost.** A reduction during which its run restarts, or a label is overwritten, is made again in a snapshot.
 
-**Test.** `test_a_reduction_notices_a_packing_that_was_put_back` in `tests/python/test_packings.py`.
+**Test.** `test_a_reduction_notices_a_packing_that_was_put_back` in `tests/python/datasets/test_packings.py`.

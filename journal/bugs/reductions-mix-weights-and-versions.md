@@ -16,4 +16,4 @@
 **Left.** An array has no version of its attributes, so the second look compares their values. Two commits within one reduction, of which the second puts the first's attributes back, would pass unseen.
 We did not reproduce that.
 
-**Tests.** `tests/python/test_reduce_weights.py`. Each failed before its fix.
+**Tests.** `tests/python/arrays/test_reduce_weights.py`. Each failed before its fix.

@@ -7,4 +7,4 @@ to belong to other stations.
 
 **Fix.** Every update goes through [one comparison](../updates.md#one-comparison), where the cost is too.
 
-**Test.** `test_a_label_is_replaced_only_with_all_that_it_labels` in `tests/python/test_updates.py`.
+**Test.** `test_a_label_is_replaced_only_with_all_that_it_labels` in `tests/python/datasets/test_updates.py`.

@@ -13,4 +13,4 @@ left off if the copy unpacks or converts the cells, since it would change them.
 missed, because adding a layout ends no watch.
 
 **Test.** `test_an_array_that_an_append_copies_keeps_all_its_state` and `..._keeps_its_settings` in
-`tests/python/test_file_meanings.py`.
+`tests/python/files/test_file_meanings.py`.

@@ -11,4 +11,4 @@ were all copied had none from the start.
 **Cost.** None. A dataset that had lost all its sources under 0.3.0 still passes for an imported one, since nothing
 records its past.
 
-**Test.** `test_replacing_keeps_writes_when_no_array_has_a_source_any_more` in `tests/python/test_file_meanings.py`.
+**Test.** `test_replacing_keeps_writes_when_no_array_has_a_source_any_more` in `tests/python/files/test_file_meanings.py`.

@@ -22,4 +22,4 @@ too late for persisted tasks.
 listing. A `Delayed` that is never computed blocks regions until the dataset is replaced, or the group that the error names
 is deleted.
 
-**Test.** `test_a_dataset_outlasts_whatever_may_read_it` and the test after it, in `tests/python/test_planned_writes.py`.
+**Test.** `test_a_dataset_outlasts_whatever_may_read_it` and the test after it, in `tests/python/datasets/test_planned_writes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** That is undone, except for the leading steps that have been freed, which caused the earlier bug. The others go by their counts, as after any restart.
 
-**Tests.** The three that call `begin_rerun` in `tests/python/test_nests.py`.
+**Tests.** The three that call `begin_rerun` in `tests/python/steps/test_nests.py`.

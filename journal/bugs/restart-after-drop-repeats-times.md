@@ -18,4 +18,4 @@ showed that a rerun with a finer time step then lost confirmed steps between kep
 repeated labels for NEMO's sake. That leave now counts only for a label that repeats already. Withdrawn zeros in a coordinate whose fill is zero count as no labels, so
 if all are zero and the first step was dropped, a rerun from that step is refused.
 
-**Test.** `tests/python/test_restart_after_drop.py`.
+**Test.** `tests/python/reruns/test_restart_after_drop.py`.

@@ -19,4 +19,4 @@ would let a second model publish the step with no time.
 
 **Cost.** After an append that failed halfway, or a ticket that was never committed, that step needs an append or a resize before it can be published.
 
-**Tests.** `test_a_planned_restart_empties_nothing_that_is_published_meanwhile` and the two after it in `tests/python/test_parts_and_labels.py`.
+**Tests.** `test_a_planned_restart_empties_nothing_that_is_published_meanwhile` and the two after it in `tests/python/writers/test_parts_and_labels.py`.

@@ -10,4 +10,4 @@
 
 **Left.** A rank's part or a ticket is not planned again. It fails, and changes nothing.
 
-**Test.** `test_a_client_that_has_not_seen_the_drop_restarts_from_before_it` in `tests/python/test_restart_after_drop.py`.
+**Test.** `test_a_client_that_has_not_seen_the_drop_restarts_from_before_it` in `tests/python/reruns/test_restart_after_drop.py`.

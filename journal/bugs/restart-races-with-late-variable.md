@@ -19,4 +19,4 @@ commits in the moment between the emptying and the append, it stays.
 
 **Cost.** Such an append computes its dask arrays again.
 
-**Test.** The three tests of late variables in `tests/python/test_restarts.py`.
+**Test.** The three tests of late variables in `tests/python/reruns/test_restarts.py`.

@@ -11,4 +11,4 @@ times, which orders no variable, is still taken for a mesh.
 
 **Cost.** Opening reads those coordinates once more, and dask's graphs carry them.
 
-**Test.** `test_another_time_is_noticed_though_no_variable_is_ordered_by_it` in `tests/python/test_open_datasets.py`.
+**Test.** `test_another_time_is_noticed_though_no_variable_is_ordered_by_it` in `tests/python/reruns/test_open_datasets.py`.

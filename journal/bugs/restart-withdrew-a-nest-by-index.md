@@ -29,4 +29,4 @@ On 3 members it took 11 to 17 ms, against 11 to 14.
 - A nest with two dates beside a counter went by index. The date that varies most decides, as in an append.
 - A slice was cut to the length of the shortest member, and so freed nothing beside daily means. It goes by the run's own length.
 
-**Tests.** `tests/python/test_nests.py`.
+**Tests.** `tests/python/steps/test_nests.py`.

@@ -11,4 +11,4 @@ and failed the test of misleading names, where the times must win. Where names h
 
 **Cost.** A group may keep a cycle more, until the next is plainly newer.
 
-**Test.** `test_a_cycle_that_restarts_later_does_not_push_a_newer_one_out` in `tests/python/test_joining.py`.
+**Test.** `test_a_cycle_that_restarts_later_does_not_push_a_newer_one_out` in `tests/python/windows/test_joining.py`.

@@ -19,4 +19,4 @@ manifest would have given snapshots fill from a cached chunk.
 old name was refused. It is taken if all its steps are withdrawn, the nodes find it changed, and the user says that it is finished. The first try asked only for the withdrawal, which let a job that follows
 the store publish withdrawn steps again. Such a store cannot be followed afterwards, since its old files are still listed.
 
-**Test.** `test_a_file_that_the_restart_wrote_again_spoils_no_other_steps` in `tests/python/test_attach.py`, and the two after it. That of following is expected to fail.
+**Test.** `test_a_file_that_the_restart_wrote_again_spoils_no_other_steps` in `tests/python/files/test_attach.py`, and the two after it. That of following is expected to fail.

@@ -12,4 +12,4 @@ step back, so the log needs no new edit.
 
 **Cost.** A read and a small commit for each run of rewritten steps.
 
-**Test.** `test_steps_that_were_written_again_or_with_fill_come_back_so` in `tests/python/test_restoring.py`.
+**Test.** `test_steps_that_were_written_again_or_with_fill_come_back_so` in `tests/python/undoing/test_restoring.py`.

@@ -13,7 +13,7 @@
 A plain rename back was our first plan for the undo. It would not have restored the attributes, windows and deletions that the dataset had been given outside.
 Our first version refused an undo when the revert had brought back an array that was deleted outside. The test showed that.
 
-**Tests.** `tests/python/test_history_reach.py` and `test_stateful_histories.py`.
+**Tests.** `tests/python/undoing/test_history_reach.py` and `test_stateful_histories.py`.
 
 **Cost.** A user cannot revert her whole group to before something was promoted out of it and deleted there. She can revert its other parts. After a slip in a coordinate and a later write to a variable, only the group goes back.
 An undo leaves the empty groups that the revert had made above its name.

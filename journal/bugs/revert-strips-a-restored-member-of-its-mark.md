@@ -8,5 +8,5 @@ freed its steps.
 - Cause: The mark was on the top group alone, and only renames carried it down.
 - Fix: From level 6, `RevertKeptMark` marks what comes back under another group than the one whose
 mark served it.
-- Test: `tests/python/test_history_marks.py`, which fails without the fix.
+- Test: `tests/python/undoing/test_history_marks.py`, which fails without the fix.
 - Cost and limits: One lookup for each group above the reverted name.

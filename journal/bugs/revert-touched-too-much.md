@@ -7,7 +7,7 @@
 **Fix.** From level 6 on, regions keep their strides. Steps are noted box by box until a 64th of their cells is written. An array has up to 256 changed and 128 added regions, and the oldest joins its nearest.
 Nodes cut strided boxes for the client, since one of 0.5.0 would cut them out of step.
 
-**Tests.** `tests/python/test_history_regions.py`.
+**Tests.** `tests/python/undoing/test_history_regions.py`.
 
 **Cost**, together with that of joining the boxes of partly written steps. These are seconds through Python, in turn, on a machine so busy that it would hide a small difference.
 

@@ -11,4 +11,4 @@ that differs is encoded as a float or packed coordinate stores it, and passes if
 
 **Cost.** Labels that such a coordinate cannot tell apart count as equal.
 
-**Tests.** The first two in `tests/python/test_label_forms.py`.
+**Tests.** The first two in `tests/python/datasets/test_label_forms.py`.

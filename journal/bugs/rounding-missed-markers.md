@@ -8,4 +8,4 @@
 
 **Fix.** Such text is made strict JSON first, both byte orders are read, and markers are compared as numbers. The log judges by these numbers, so below level 6 it reads them in the old way. A writer spares both sets.
 
-**Test.** `test_rounding_spares_markers_and_limits_of_any_form` in `tests/python/test_stored_meanings.py`.
+**Test.** `test_rounding_spares_markers_and_limits_of_any_form` in `tests/python/datasets/test_stored_meanings.py`.

@@ -32,4 +32,4 @@ A restore does not round, and leaves out the `keep_bits` of times and bounds tha
 0.4.0 lists nothing and spares no limits, so the second rule does not cover its writes. Its ticket is refused if the same commit adds a marker.
 It passes if an earlier commit did, since the log does not keep when an attribute was set. Speed was not measured.
 
-**Tests.** `tests/python/test_rounding.py` and `tests/unit/log/rounding_rules_test.cpp`.
+**Tests.** `tests/python/arrays/test_rounding.py` and `tests/unit/log/rounding_rules_test.cpp`.

@@ -14,7 +14,7 @@ suffix from that write, so that submitting it twice at once is still one write.
 **Options.** New names in the client, through public calls, would build every graph there and send it whole. So the fix uses `Client._graph_to_futures` and
 `dask._task_spec`, which are private, and needs dask 2025.5. It is not among the hooks that may fail in silence, because without it reads are stale.
 
-**Test.** `test_a_computation_takes_no_blocks_from_one_that_runs` in `tests/python/test_neighbours.py`, for seven kinds of collection, with and without optimizing.
+**Test.** `test_a_computation_takes_no_blocks_from_one_that_runs` in `tests/python/datasets/test_neighbours.py`, for seven kinds of collection, with and without optimizing.
 
 **Cost.** Two computations that run at once each read their blocks. The keys of their futures have a suffix. The client looks through each graph for a handle, and the scheduler once more.
 

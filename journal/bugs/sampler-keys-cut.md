@@ -7,4 +7,4 @@ depth got other samples.
 
 **Fix.** It gives the keys as they are.
 
-**Test.** `test_a_sampler_gives_its_keys_as_they_are` in `tests/python/test_neighbours.py`.
+**Test.** `test_a_sampler_gives_its_keys_as_they_are` in `tests/python/datasets/test_neighbours.py`.

@@ -15,4 +15,4 @@ entry once, and not once for each box.
 
 **Cost.** The marks count against the catalog's size. A write that changes them takes time in proportion to their runs.
 
-**Test.** `tests/python/test_scattered_steps.py`.
+**Test.** `tests/python/steps/test_scattered_steps.py`.

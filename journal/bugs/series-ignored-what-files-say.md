@@ -11,4 +11,4 @@
 
 Taking every duration with "time" in its name for a label would refuse ordinary files that repeat a `lead_time` or an `integration_time`, so the rule is narrower. No real file of ROMS was tried.
 
-**Tests.** The last ones in `tests/python/test_series.py` and `test_icechunk_import.py`.
+**Tests.** The last ones in `tests/python/files/test_series.py` and `test_icechunk_import.py`.

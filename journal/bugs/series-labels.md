@@ -12,7 +12,7 @@ along the dimension counts if it holds dates that begin with the year.
 **Cost.** None.
 
 **Test.** `test_the_times_of_every_group_must_follow_each_other` and `test_dates_in_text_label_steps` in
-`tests/python/test_file_meanings.py`.
+`tests/python/files/test_file_meanings.py`.
 
 **A regression.** Another model found that any text date then sorted the files (`series_sorted_by_any_text_date`).
 Members were joined in the order in which they had been written, or refused as overlapping, and 6:00 came after 18:00.

@@ -1,6 +1,6 @@
 # A point or a tile was of another place or hour, or gave a number for land
 
-Testers, which were models, found six cases in 0.5.0, all with the status 200 and no fault. The tests are in `tests/python/test_series_and_tiles.py`.
+Testers, which were models, found six cases in 0.5.0, all with the status 200 and no fault. The tests are in `tests/python/serving/test_series_and_tiles.py`.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

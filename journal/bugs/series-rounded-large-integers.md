@@ -10,4 +10,4 @@
 
 **Cost.** Such a series has the `dataType` "integer", where it had "float".
 
-**Test.** `test_a_series_keeps_large_integers` in `tests/python/test_served_values.py`.
+**Test.** `test_a_series_keeps_large_integers` in `tests/python/serving/test_served_values.py`.

@@ -9,4 +9,4 @@
 **Fix.** [The address names what it shows](../serving.md). So a name that was used twice needs its `/at/VERSION` address, and a window's
 address changes as it moves.
 
-**Tests.** `test_an_address_never_shows_cells_under_other_labels` and `test_a_window_stays_where_its_address_says` in `tests/python/test_serving.py`.
+**Tests.** `test_an_address_never_shows_cells_under_other_labels` and `test_a_window_stays_where_its_address_says` in `tests/python/serving/test_serving.py`.

@@ -11,4 +11,4 @@ one array. A request during which a time and its cells were rewritten also gave 
 
 **Cost.** Each chunk, and each small DAP reply, lists its array again, and the groups above it. That was not timed.
 
-**Test.** `test_an_array_is_refused_once_any_of_its_labels_has_changed` and the test after it, in `tests/python/test_open_clients.py`.
+**Test.** `test_an_array_is_refused_once_any_of_its_labels_has_changed` and the test after it, in `tests/python/serving/test_open_clients.py`.

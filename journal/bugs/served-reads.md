@@ -67,7 +67,7 @@ both again, since that ended only `a`'s address. A model found this as a tester.
 **Cost.** The log sees no cells, so rewriting equal values ends an address. An append from C or Fortran therefore does not write a time again that was stored ahead. A part of a write costs two lookups,
 and a record copies an array's marks once if it changes them. The first opening or read of new steps waits for one commit for each 100 arrays. None of this was timed.
 
-**Tests.** `tests/python/test_served_versions.py` has random writes, appends and restarts, and reads every address that it has ever been given.
+**Tests.** `tests/python/serving/test_served_versions.py` has random writes, appends and restarts, and reads every address that it has ever been given.
 Older tests that read cells which were served and then overwritten now ask `/current` first. The readers of the fault campaigns keep an address until it is refused, which
 is an error unless it has moved on, and the checker compares all that each address gave.
 

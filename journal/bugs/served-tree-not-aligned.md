@@ -13,4 +13,4 @@ request does not say which group its client has opened, so a chunk is served if 
 **Cost.** A request for a chunk that its own group does not show lists each group above it. An inner group whose variables are all
 ordered by another dimension keeps its own lengths, since its chunks must be the same for every client. xarray may still refuse that tree.
 
-**Test.** `test_groups_that_share_their_steps_open_as_a_tree` in `tests/python/test_open_clients.py`.
+**Test.** `test_groups_that_share_their_steps_open_as_a_tree` in `tests/python/serving/test_open_clients.py`.

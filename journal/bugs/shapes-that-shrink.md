@@ -11,4 +11,4 @@ moved past the step that it had declared. And a part that was prepared before a 
 
 **Cost.** A call that is truly out of range may make one more request.
 
-**Tests.** `tests/python/test_shrinking.py`.
+**Tests.** `tests/python/undoing/test_shrinking.py`.

@@ -13,4 +13,4 @@ name must have begun a variable that dates the old one, and more than a part of 
 **Cost.** After all variables are renamed, or an undated series loses one, the cycles from before may have to be deleted by hand.
 
 **Tests.** `test_what_is_static_does_not_begin_a_cycle` and `test_a_cycle_that_has_only_a_climatology_is_neither_old_nor_new` in
-`tests/python/test_inner_groups.py`.
+`tests/python/steps/test_inner_groups.py`.

@@ -12,5 +12,5 @@ shipped withdrawn steps, and a drop freed steps still to come.
 **Fix.** The log keeps each step's state, and one planner appends for every language. [The design](../step-states.md) has the options and the
 cost, and [the notes on updates](../updates.md#drop) have drops and exports.
 
-**Tests.** `tests/python/test_steps.py`, `test_export_steps.py`, `test_steps_that_are_still_to_come_stay` in `test_dropping.py`, and
+**Tests.** `tests/python/steps/test_steps.py`, `test_export_steps.py`, `test_steps_that_are_still_to_come_stay` in `test_dropping.py`, and
 `test_fortran_runs_a_group_through_its_steps` in `tests/cluster/test_installed_tree.py`.

@@ -7,4 +7,4 @@ in place, and got other steps than it had asked for. So did one that refilled a 
 
 **Fix.** `_keys.frozen` copies each key when it is taken, which is also the cost.
 
-**Test.** `test_keys_mean_what_they_held_when_they_were_given` in `tests/python/test_neighbours.py`.
+**Test.** `test_keys_mean_what_they_held_when_they_were_given` in `tests/python/datasets/test_neighbours.py`.

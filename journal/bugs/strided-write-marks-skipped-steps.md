@@ -9,4 +9,4 @@ restart, a diagnostic kept its old cells in a step that such a write had skipped
 
 **Fix.** It notes the steps one by one. A limit on that was [a bug too](scattered-steps-forgotten.md).
 
-**Test.** `test_a_strided_write_counts_only_for_its_own_steps` in `tests/python/test_joining.py`.
+**Test.** `test_a_strided_write_counts_only_for_its_own_steps` in `tests/python/windows/test_joining.py`.

@@ -6,4 +6,4 @@ A tester, which was a model, found it in 0.3.0 (`python/sweep_with_mask_gives_wh
 
 **Fix.** A sweep refuses a mask. It costs nothing else.
 
-**Test.** `test_a_sweep_refuses_a_mask` in `tests/python/test_neighbours.py`.
+**Test.** `test_a_sweep_refuses_a_mask` in `tests/python/datasets/test_neighbours.py`.

@@ -10,7 +10,7 @@ Sixteen first tiles each built the grid's tree, and took 2.4 GB. One tree is now
 that has chunks of one step, so one address would have had two layouts, and a dataset chunked for series would have taken a request for each step. So a public address keeps its chunks, and gets the
 shape of the published steps. What a chunk holds past those goes as fill, and is not noted as served. A client that knew a longer shape before a restart gets 410, never that fill.
 Steps that a late variable or a mask is still to get are refused. The cost is that a dataset along time which nobody has published is empty for the public. While testing this I found that the public could
-also name a user's temporary snapshot, or a moment, in the address of a view. It now gets only the server's own. The tests are in `tests/python/test_public_steps.py`.
+also name a user's temporary snapshot, or a moment, in the address of a view. It now gets only the server's own. The tests are in `tests/python/serving/test_public_steps.py`.
 
 A public read still makes the log note the steps that it got, so a later write to those ends the address. That includes filling in a late variable's earlier steps. An address that gave two values
 of a cell would be a wrong answer. Separate marks for the public would spare only callers with tokens, and would lose track of a netCDF client that sends its token halfway.

@@ -13,4 +13,4 @@ Reading the code showed a second fault: one thread's `wait` used up another's fa
 
 **Cost.** A failure may be raised in two threads.
 
-**Tests.** The first two of `tests/python/test_overtaken_writes.py`.
+**Tests.** The first two of `tests/python/datasets/test_overtaken_writes.py`.

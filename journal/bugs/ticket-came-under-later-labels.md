@@ -16,4 +16,4 @@ Labels that are stored during the committing call count as later than it, and fi
 
 **Later.** [Generations of labels](../generations-of-labels.md) ended that limit, and compare a waiting rank's labels too.
 
-**Tests.** The last three of `tests/python/test_parts_and_labels.py`.
+**Tests.** The last three of `tests/python/writers/test_parts_and_labels.py`.

@@ -13,7 +13,7 @@ reaches a step that it writes or publishes. A mere count was tried first, and re
 Ranks are not bound so: their commit is still under way when the restart comes, and one of them may be the one that calls `unpublish`.
 A later run confirmed it: with `unpublish` between two ranks' parts, the step commits and is published. The last rank writes after the restart, as any process of the old run could.
 
-**Tests.** `test_a_ticket_from_before_a_restart_is_refused` and `test_a_restart_outdates_only_the_tickets_of_its_own_steps` in `tests/python/test_parts_and_labels.py`.
+**Tests.** `test_a_ticket_from_before_a_restart_is_refused` and `test_a_restart_outdates_only_the_tickets_of_its_own_steps` in `tests/python/writers/test_parts_and_labels.py`.
 
 A tester, which was a model, noted that an `unpublish` which withdraws nothing also outdates tickets for its steps. That is kept, since a dead run's tickets
 for steps that it never committed look the same. The manual says so.

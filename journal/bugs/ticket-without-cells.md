@@ -11,4 +11,4 @@
 **Cost.** A program that reused such a ticket gets `AlreadyExists`, as the manual always said. A ticket that 0.3.0 made has
 no `began`, so it is only refused for a window after its commit.
 
-**Test.** `test_a_ticket_without_cells_commits_once` in `tests/python/test_planned_writes.py`.
+**Test.** `test_a_ticket_without_cells_commits_once` in `tests/python/datasets/test_planned_writes.py`.

@@ -6,4 +6,4 @@ A tester, which was a model, found it in 0.3.0 (`tools/settings_tilde_becomes_a_
 
 **Fix.** `~/` stands for the home directory, and other paths that only a shell would expand are refused.
 
-**Tests.** Both in `tests/python/test_local.py`.
+**Tests.** Both in `tests/python/arrays/test_local.py`.

@@ -5,7 +5,7 @@ A series is joined along one dimension, and NEMO's `x` and `y` have no coordinat
 the files were no series. `attach` and `--append` did the same.
 
 An import now puts each set of tiles together first, by the `DOMAIN_*` attributes. `attach` and an append
-refuse files of different ranks that have not been put together. `tests/python/test_ranks.py` has the cases.
+refuse files of different ranks that have not been put together. `tests/python/files/test_ranks.py` has the cases.
 
 | Question | Choice | Why not the other |
 | --- | --- | --- |

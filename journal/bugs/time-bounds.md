@@ -13,6 +13,6 @@ their own units.
 **Cost.** Converting reads the times and the bounds twice.
 
 **Test.** `test_a_time_and_its_bounds_are_converted_together`, and the two after it, in
-`tests/python/test_file_meanings.py`.
+`tests/python/files/test_file_meanings.py`.
 
 Giving the bounds units of their own was not enough, since CDO ignores those.

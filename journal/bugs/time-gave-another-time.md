@@ -18,7 +18,7 @@ had lost, and an overwrite among more than 32 pieces of a step, also in a restor
 
 We first meant to give a deed its own moment unless the last moment had its name. Overwrites that go round 300 variables would then never share one, and would push out everybody's history.
 
-**Tests.** `tests/python/test_history_times.py`, `test_stateful_histories.py` and `tests/cluster/test_history_clocks.py`. The tester's script of the upgrade waits for level 5, so we ran a copy that waits for 6.
+**Tests.** `tests/python/undoing/test_history_times.py`, `test_stateful_histories.py` and `tests/cluster/test_history_clocks.py`. The tester's script of the upgrade waits for level 5, so we ran a copy that waits for 6.
 
 **Cost.** One more request for each time. Times before the upgrade are refused, since 0.5.0 may have missed changes. One pass over many arrays takes up to 200 more moments.
 Clocks that differ by under a second count as equal, so a time that near a change may fall on its other side.

@@ -18,4 +18,4 @@ tester found that members with one reference time could then not be appended. Al
 
 **Cost.** Along a dimension that is called a time, the first repeat of such a coordinate needs `repeat_labels`.
 
-**Test.** `tests/python/test_restarts.py`: the tests with `unindexed`, the second time axis, and the plain write.
+**Test.** `tests/python/reruns/test_restarts.py`: the tests with `unindexed`, the second time axis, and the plain write.

@@ -9,4 +9,4 @@ The process peaked at 576 MiB, of which the caller's indices took 168. The reque
 
 **Cost.** A large request that passes has its points sorted once more.
 
-**Test.** `test_too_many_points_are_refused_before_they_become_boxes` in `tests/python/test_indexing.py`.
+**Test.** `test_too_many_points_are_refused_before_they_become_boxes` in `tests/python/arrays/test_indexing.py`.

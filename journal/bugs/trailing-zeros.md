@@ -9,4 +9,4 @@ came back with 13.
 
 **Cost.** Such an array cannot be imported, since the store has no type for it.
 
-**Test.** `test_text_that_ends_with_a_zero_is_refused` in `tests/python/test_file_meanings.py`.
+**Test.** `test_text_that_ends_with_a_zero_is_refused` in `tests/python/files/test_file_meanings.py`.

@@ -10,5 +10,5 @@
 and not with such an upload. Names that begin with `__`, or are all periods, went into Zarr, whose specification reserves them. They are refused, as the manual says of forbidden names. Renaming them in
 silence would break the attributes that refer to them.
 
-**Tests.** `tests/python/test_export_places.py` and `test_buckets.py`. The tests of two exports in one folder now run whole exports. That of an overtaken mirror holds up a
+**Tests.** `tests/python/exports/test_export_places.py` and `test_buckets.py`. The tests of two exports in one folder now run whole exports. That of an overtaken mirror holds up a
 chunk's request, since a mirror that merely pauses before its chunks writes none.

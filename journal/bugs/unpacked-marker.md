@@ -11,5 +11,5 @@ another packing.
 
 **Cost.** A series that 0.3.0 unpacked has no such note, and must be imported again for this.
 
-**Test.** `test_an_unpacked_series_is_exported_with_a_marker` in `tests/python/test_file_meanings.py`.
-`test_cdo_knows_the_missing_cells_of_an_unpacked_series` is in `tests/python/test_open_clients.py`.
+**Test.** `test_an_unpacked_series_is_exported_with_a_marker` in `tests/python/files/test_file_meanings.py`.
+`test_cdo_knows_the_missing_cells_of_an_unpacked_series` is in `tests/python/serving/test_open_clients.py`.

@@ -12,4 +12,4 @@ showed the mirror image: one unsorted file turned a falling series round.
 
 **Cost.** None.
 
-**Test.** `test_a_series_runs_backwards_only_if_most_of_its_files_do` in `tests/python/test_file_meanings.py`. Its six cases of rising series failed before.
+**Test.** `test_a_series_runs_backwards_only_if_most_of_its_files_do` in `tests/python/files/test_file_meanings.py`. Its six cases of rising series failed before.

@@ -9,4 +9,4 @@
 **Fix.** The imports' comparison has moved to `_meanings.py`, and `to_upwell` uses it too. A label with another meaning counts as a label that differs. Only `mode="a"` stores attributes, so only it may replace a
 meaning, and only with all the cells that depend on it. Assignments compare every index that has a stored array of its name.
 
-**Tests.** `tests/python/test_stored_meanings.py`.
+**Tests.** `tests/python/datasets/test_stored_meanings.py`.

@@ -10,4 +10,4 @@ and `restore_array_under_other_dates`.
 
 **Fix.** One rule says what a label is, and [one comparison](../updates.md#one-comparison) refuses what differs. It costs a listing for each group above.
 
-**Tests.** `tests/python/test_updates.py`, and `test_an_array_joins_only_the_labels_that_it_had` in `test_restoring.py`.
+**Tests.** `tests/python/datasets/test_updates.py`, and `test_an_array_joins_only_the_labels_that_it_had` in `test_restoring.py`.

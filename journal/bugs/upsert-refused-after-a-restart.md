@@ -10,4 +10,4 @@
 
 **Cost.** None without twins or withdrawn steps.
 
-**Tests.** The last three of `tests/python/test_upsert.py`.
+**Tests.** The last three of `tests/python/datasets/test_upsert.py`.

@@ -18,4 +18,4 @@ those get float32's slack. So do times that come from such a file later.
 
 [Later finds](one-hour-was-two-times.md) gave the rule its present form.
 
-**Tests.** `tests/python/test_equal_times.py`.
+**Tests.** `tests/python/datasets/test_equal_times.py`.

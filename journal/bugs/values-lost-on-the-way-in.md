@@ -17,4 +17,4 @@ Python number, and not as a NumPy scalar, which the first version got wrong.
 Python. Neither was timed.
 
 **Tests.** `test_masked_cells_become_fill_in_any_container`, `test_scalars_and_lists_are_cast_as_numpy_casts_them` and
-`test_an_append_keeps_the_integers_of_a_list` in `tests/python/test_values.py`.
+`test_an_append_keeps_the_integers_of_a_list` in `tests/python/datasets/test_values.py`.

@@ -14,4 +14,4 @@
 `mode="w"` may give an inner group its own index, as a nest needs, and it is xarray that then refuses the tree. `reduce` masks as xarray does with `_Unsigned` and with big-endian markers.
 Its `max` of CF nanoseconds is a float, as every result that may be missing is.
 
-**Tests.** `tests/python/test_given_meanings.py`.
+**Tests.** `tests/python/datasets/test_given_meanings.py`.

@@ -15,4 +15,4 @@ A condition on the attributes that a part sets itself would fail for every part 
 
 **Left.** An append compares with a fresh listing, but adds no such condition.
 
-**Tests.** The last five of `tests/python/test_given_meanings.py`.
+**Tests.** The last five of `tests/python/datasets/test_given_meanings.py`.

@@ -11,7 +11,7 @@
 | None | `best` passed over a member without variables, for which `latest` waits. | The view looked only at members that had steps. | It asks `GroupSteps.lacks_members`. |
 | None | A served view gave numbers for land where each cycle alone gave NaN. | Cycles with different packing are unpacked, which drops a valid range in counts without applying it. | `packing.Mask` is applied first. |
 
-**Test.** `tests/python/test_views_of_parts.py`, and the suite `readers` in `tests/python/stateful`.
+**Test.** `tests/python/views/test_views_of_parts.py`, and the suite `readers` in `tests/python/stateful`.
 
 **Cost.** A view of a run and a nest with another grid of the same size is refused, where it was wrong. One of them must be left out.
 

@@ -10,4 +10,4 @@ by a pattern are open-ended, and are not checked.
 
 **Cost.** A netCDF-4 file with contiguous variables is opened a second time, by h5py.
 
-**Test.** `test_a_virtual_dataset_needs_all_its_sources` in `tests/python/test_file_meanings.py`.
+**Test.** `test_a_virtual_dataset_needs_all_its_sources` in `tests/python/files/test_file_meanings.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more question to the cluster.
 
-**Test.** The last of `tests/python/test_moving_window.py`.
+**Test.** The last of `tests/python/windows/test_moving_window.py`.

@@ -16,4 +16,4 @@ must expire elsewhere as usual. So the mark holds the first id that was drawn af
 
 **Cost.** A rename looks at the groups above each entry that it moves. Marks from 0.5.0 hold no id, so all that leaves such a group is kept until it gets a `retain` of its own.
 
-**Tests.** `test_a_copy_stays_kept_wherever_it_moves` in `tests/python/test_restoring.py`, and `OldClients.AnArraysOwnNumberOfStepsMovesWithIt`.
+**Tests.** `test_a_copy_stays_kept_wherever_it_moves` in `tests/python/undoing/test_restoring.py`, and `OldClients.AnArraysOwnNumberOfStepsMovesWithIt`.

@@ -28,4 +28,4 @@ a neighbour's steps.
 the members that were inferred, which may be a climatology. `status` names it until `set_members` is called. On a busy machine, in turn with 0.5.0 and three times each,
 a step of 51 members with 10 variables under a window took 1.35 to 1.68 s, against 1.28 to 1.66. With 3 members it took 67 to 94 ms, against 77 to 81.
 
-**Tests.** `tests/python/test_published.py`, and the model in `tests/python/stateful/declared`, which had the same mistake.
+**Tests.** `tests/python/steps/test_published.py`, and the model in `tests/python/stateful/declared`, which had the same mistake.

@@ -14,4 +14,4 @@ another name count, as they do for an append.
 
 C++'s `WriteAsync` was left out, and [fixed later](async-dates-are-not-compared.md).
 
-**Test.** `test_a_window_goes_by_the_dates_however_a_group_joins` in `tests/python/test_joining.py`.
+**Test.** `test_a_window_goes_by_the_dates_however_a_group_joins` in `tests/python/windows/test_joining.py`.

@@ -15,4 +15,4 @@ only inside tickets. Series that part after their second step count as the same.
 
 **Cost.** Such a commit asks for each group above, and under a window it lists the ensemble and reads up to four dates. It was not timed.
 
-**Test.** `test_a_window_covers_only_groups_that_join_with_its_dates` in `tests/python/test_joining.py`.
+**Test.** `test_a_window_covers_only_groups_that_join_with_its_dates` in `tests/python/windows/test_joining.py`.

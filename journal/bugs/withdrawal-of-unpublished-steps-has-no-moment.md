@@ -6,5 +6,5 @@ A tester, which was a model, found it with
 - How it showed: An earlier time showed the steps as withdrawn, and a revert to it did nothing.
 - Cause: Deeds were found by comparing only the published steps.
 - Fix: From level 6, steps that existed and have become withdrawn count too.
-- Test: `tests/python/test_history_marks.py`, which fails without the fix.
+- Test: `tests/python/undoing/test_history_marks.py`, which fails without the fix.
 - Cost and limits: Such a call keeps a moment, as other withdrawals do.

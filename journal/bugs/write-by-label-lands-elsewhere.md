@@ -14,4 +14,4 @@ a coordinate now counts as too. Writes by label and drops by date always carry i
 **Cost.** Until an upgrade is finished the condition also fails on growth, so steady appends may delay or fail such a call.
 
 **Test.** `test_labels_stay_a_condition_however_often_a_write_tries` and the two tests after it, in
-`tests/python/test_planned_writes.py`.
+`tests/python/datasets/test_planned_writes.py`.

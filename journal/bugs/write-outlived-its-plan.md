@@ -21,4 +21,4 @@ These are the medians of `to_upwell` for one step, in ms, over three runs in tur
 | 4 MiB, 0.5.0 | 56 to 66 | 59 to 74 | 57 to 60 |
 | 4 MiB, fixed | 42 to 51 | 50 to 66 | 40 to 53 |
 
-**Tests.** `tests/python/test_overtaken_writes.py`.
+**Tests.** `tests/python/datasets/test_overtaken_writes.py`.

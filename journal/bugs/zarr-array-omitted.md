@@ -11,4 +11,4 @@ its consolidated metadata lists. The summary is not used in their place, since i
 **Cost.** A store from which an array was deleted must be consolidated again, or needs `--skip`. Each listed file is
 looked for once more.
 
-**Test.** `test_a_store_that_lacks_an_arrays_metadata_is_refused` in `tests/python/test_file_meanings.py`.
+**Test.** `test_a_store_that_lacks_an_arrays_metadata_is_refused` in `tests/python/files/test_file_meanings.py`.

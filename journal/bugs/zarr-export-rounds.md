@@ -10,4 +10,4 @@ type.
 
 **Cost.** xarray unpacks the wider types from such a store to float64.
 
-**Test.** `test_an_export_to_zarr_rounds_no_cell` in `tests/python/test_file_meanings.py`.
+**Test.** `test_an_export_to_zarr_rounds_no_cell` in `tests/python/files/test_file_meanings.py`.

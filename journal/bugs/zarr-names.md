@@ -9,4 +9,4 @@ NaN.
 
 **Cost.** The client shows that spelling, as it does with `/dap`.
 
-**Test.** `test_names_that_a_url_would_cut_are_spelled_out` in `tests/python/test_open_clients.py`.
+**Test.** `test_names_that_a_url_would_cut_are_spelled_out` in `tests/python/serving/test_open_clients.py`.

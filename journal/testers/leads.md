@@ -1,6 +1,6 @@
 # Leads
 
-The models that fixed the bugs of 0.5.0 left these suspicions, mostly from reading. Each tester's own are in its `NOTES.md`. Some have since become [known issues](../../docs/known-issues.md).
+The models that fixed the bugs of 0.5.0 left these suspicions, mostly from reading. Each tester's own are on its page in this folder. Some have since become [known issues](../../docs/known-issues.md).
 
 ## Reproduced, and not yet fixed
 
@@ -76,11 +76,25 @@ At `50447b41`, 121 of their 130 scripts passed. One failed: the writes of many c
 Seeds tell other stories after each change, so these may not repeat. `./run test` tries seeds 0 to 199, and all of 0 to 999 passed on the merged code but 667, which is [fixed](../failover.md).
 
 - Four seeds failed on trees before the merge, and nobody traced them: a disk 64 KiB over its cap (219), a node that still waited to start (208), a write of 4.4 s (527) and a read of 2.8 s (956).
-- `OneBadDisk.ThatFailsIsGotRound` among busy disks passed by itself, and stalls 18.1% on the merged code, against its limit of 18%. The limit is unchanged, and that check is now expected to fail. The cause was not traced. The node is expelled, and three busy disks then carry the loads of four.
 - The simulated operator now gives `trust_log_through` when nodes wait to start. Its reader found the first form less strict, and the narrower one has had no reader. It does not check what they wait for.
 - The scorecard's rows `capacity/*`, `disk/*`, `load/distant` and `load/lossy`, and the new figures of the rows that cut off a machine, have never been run.
 - `test_a_box_that_wanders` failed at a load of over 100, on the old code too, because no read was already there.
 - With spare notaries, the loss of any three seats at once holds up overwrites until `drain --dead`. No tester has tried more than five seats, or an upgrade with 0.6.0's clients.
-- `client/cluster/buffers` only forwards to the pool of pages, and can go.
-- The client's cache of chunks is built and kept in history as `cache-kept-cells`. It lacks the linters, the sanitizers and timings of the main job.
 - Every round of fixes to `unpublish` has left holes that a reader found in minutes. It needs a random test against a plain model, and probably one table of steps for each run.
+
+## Left by the centre's features and growth
+
+These were found by reading, by a model that wrote none of the code, or by the authors.
+
+- A recovery sets `founders` to two at most, so a cluster that was founded with few shards for each node then adds more.
+- The public's OPeNDAP openings of views at `/latest` share 64 snapshots, so on a busy ensemble they end well before an hour.
+- A gap just shorter than a window frees nearly all of a run's real steps.
+- On the way back from a standby, a node of the first site that was paused amid a delete can remove a needed object, until the next comparison.
+- The stories of busy and bad disks [miss their limits with some other seeds](../busy-disk.md#a-disk-that-begins-to-crawl).
+- A deposed committer called a rank's receipts forged, in one seed of a thousand. It now passes a barrier first. That has no story of its own.
+- Batches of large guesses, and the rule that spreads sweeps, have not been timed on an idle machine as they stand.
+- Before quotas were merged, seed 590 ended with "cannot drain: could not reach the committer". Nobody traced it, and seeds 0 to 999 of the merged code do not show it.
+- A copy checks only the pages of an object that its root needs, so a bad transfer can still change a dead page in the copy.
+- In runs with quotas, the simulator allows `QuotaExceeded` at any time. Only its last write shows that such refusals end.
+- `status --wait` can call a cluster settled just before its new nodes get shards.
+- A look of the follower that is under way during a quick recovery might append after the steps that were lost.

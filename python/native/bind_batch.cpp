@@ -2,11 +2,11 @@
 #include <deque>
 #include <future>
 
+#include "base/page_pool.h"
 #include "base/units.h"
 #include "bindings.h"
 #include "blocking.h"
 #include "cells.h"
-#include "client/cluster/buffers.h"
 #include "client/cluster/retry.h"
 #include "plain_index.h"
 #include "upwell/upwell.h"
@@ -35,7 +35,7 @@ std::optional<Begun> Begin(const Array& array, nb::handle key, bool sees_restart
   const std::optional<PlainIndex> index = ResolvePlain(key, *info);
   if (!index || index->box.cell_count() > kMaxBatchedReadBytes / info->cell_bytes) return {};
   const std::int64_t bytes = index->box.cell_count() * info->cell_bytes;
-  const std::shared_ptr<std::byte> cells = AllocateCells(bytes);
+  const std::shared_ptr<std::byte> cells = TryAllocate(bytes);
   if (!cells) return {};
   const auto done = std::make_shared<std::promise<Status>>();
   Begun begun{*index, bytes, cells, done->get_future()};

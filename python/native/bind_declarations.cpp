@@ -1,7 +1,9 @@
 // Binds what a group has declared.
 #include "bindings.h"
+#include "blocking.h"
 #include "log/datasets/cover.h"
 #include "log/records/declarations.h"
+#include "upwell/upwell.h"
 
 namespace upwell::python {
 namespace {
@@ -48,10 +50,12 @@ void BindDeclarations(nb::module_& module) {
 
   nb::class_<Declarations>(module, "Declarations")
       .def_ro("steps", &Declarations::steps)
+      .def_ro("intervals", &Declarations::intervals)
       .def_ro("members", &Declarations::members)
       .def_ro("cycle_members", &Declarations::cycle_members)
       .def_ro("cycle_member_count", &Declarations::cycle_member_count)
-      .def_ro("cycles", &Declarations::cycles);
+      .def_ro("cycles", &Declarations::cycles)
+      .def_ro("retained_cycles", &Declarations::retained_cycles);
 
   nb::class_<CycleInfo>(module, "CycleInfo")
       .def_ro("name", &CycleInfo::name)
@@ -59,6 +63,10 @@ void BindDeclarations(nb::module_& module) {
       .def_ro("finished", &CycleInfo::finished);
 
   module.def("declarations_in", DeclarationsIn);
+  module.def("plan_steps", [](const Cluster& cluster, const std::string& group,
+                              const std::string& dim, std::chrono::nanoseconds interval) {
+    return Block([&] { return PlanSteps(cluster, group, dim, interval); });
+  });
   module.def("members_of", MembersOf);
   module.def("members_of_each", MembersOfEach);
   module.def("imagined_array", ImaginedArray);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "api/exact_times.h"
 #include "api/float_times.h"
 #include "api/still_valid.h"
 #include "base/bytes.h"
@@ -79,6 +80,20 @@ void BindOpenings(nanobind::module_& module) {
 void BindLabels(nanobind::module_& module) {
   BindOpenings(module);
   module.def("round_times", RoundTimes);
+  using Cells = nanobind::bytes;
+  static constexpr auto kSpanOf = [](const Cells& cells) {
+    return std::span(static_cast<const std::byte*>(cells.data()), cells.size());
+  };
+  module.def("exact_note_with", [](const ArraySpec& coordinate, const Cells& stored,
+                                   const Cells& given, bool may_drift) {
+    return ExactNoteWith(coordinate, kSpanOf(stored), kSpanOf(given), may_drift);
+  });
+  module.def("note_exact_times", [](const Cluster& cluster, const ArrayInfo& coordinate,
+                                    const Cells& given, bool may_drift, Transaction& transaction) {
+    const auto cells = kSpanOf(given);
+    return Block(
+        [&] { return NoteExactTimes(cluster, coordinate, cells, may_drift, transaction); });
+  });
   module.def("fixed_keys", FixedKeys);
   module.def("changed_meaning", ChangedMeaning);
   module.def("labelled_arrays",

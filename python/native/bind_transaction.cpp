@@ -20,6 +20,7 @@ namespace nb = nanobind;
 // A transaction, with the NumPy arrays that its writes point into.
 struct OwningTransaction : Transaction {
   std::vector<nb::object> cells;
+  std::vector<Array> written;  // A commit must ask a node about each array that is not open.
 };
 
 // A method whose arguments are the fields of an edit.
@@ -55,7 +56,16 @@ std::vector<Range> Append(const std::vector<GroupSteps>& runs, const Cluster& cl
     auto& given = added.cells[nb::cast<std::uint64_t>(id)];
     if (!value.is_none()) given = BytesOf(transaction.cells.emplace_back(nb::borrow(value)));
   }
-  return Block([&] { return GroupSteps::AppendToRuns(cluster, runs, added, transaction); });
+  return Block([&]() -> Result<std::vector<Range>> {
+    for (const GroupSteps& run : runs) {
+      for (const ArrayInfo& info : run.arrays()) {
+        if (!added.cells.contains(info.id)) continue;
+        UPWELL_LET(array, cluster.OpenArray(info));
+        transaction.written.push_back(std::move(array));
+      }
+    }
+    return GroupSteps::AppendToRuns(cluster, runs, added, transaction);
+  });
 }
 
 }  // namespace
@@ -119,6 +129,7 @@ void BindTransaction(nb::module_& module) {
       .def("note_served", AddEdit<edit::NoteServed, Id, Step, Step, bool, int>)
       .def("add_ticket", [](Transaction& self,
                             const nb::bytes& ticket) { self.tickets.push_back(FromBytes(ticket)); })
+      .def("judge_times", [](Transaction& self, Id array) { self.judged_times.push_back(array); })
       .def("shapes_in_tickets", [](const Transaction& self) { return ShapesIn(self.tickets); })
       .def("expect_shape", AddEdit<edit::ExpectShape, Id, std::uint64_t>)
       .def("expect_labels",  // As they were before the transaction's own edits.

@@ -37,6 +37,7 @@ void BindBatch(nanobind::module_& module);
 void BindJoint(nanobind::module_& module);
 void BindStream(nanobind::module_& module);
 void BindCluster(nanobind::module_& module);
+void BindRoom(nanobind::module_& module);
 void BindChanges(nanobind::module_& module);
 
 }  // namespace upwell::python

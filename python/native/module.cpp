@@ -20,4 +20,5 @@ NB_MODULE(_native, module) {
   upwell::python::BindStream(module);
   upwell::python::BindCluster(module);
   upwell::python::BindChanges(module);
+  upwell::python::BindRoom(module);
 }

@@ -10,6 +10,7 @@ from upwell._group import Group
 from upwell._history import PastMoment, SnapshotOrigin
 from upwell._layouts import Layout
 from upwell._local import local_cluster
+from upwell._room import Usage
 from upwell._stats import ReaderStats
 from upwell._transaction import Part, Transaction
 from upwell._viewer import Moment
@@ -25,6 +26,7 @@ from upwell.errors import (
     OutcomeUnknown,
     OutOfRange,
     PermissionDenied,
+    QuotaExceeded,
     StorageError,
     TimedOut,
     Unavailable,
@@ -75,12 +77,14 @@ __all__ = [
     "Part",
     "PastMoment",
     "PermissionDenied",
+    "QuotaExceeded",
     "ReaderStats",
     "SnapshotOrigin",
     "StorageError",
     "TimedOut",
     "Transaction",
     "Unavailable",
+    "Usage",
     "connect",
     "local_cluster",
     "open_archive",

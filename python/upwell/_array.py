@@ -24,6 +24,7 @@ from upwell._fills import fill_of
 from upwell._history import keep_history
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
 from upwell._layouts import Layout, layout_chunks
+from upwell._room import set_quota
 from upwell._session import Session
 from upwell._spec import Chunks, dims_of, extents, shape_of
 from upwell._stats import ReaderStats
@@ -195,6 +196,10 @@ class Array:
         labels, keys = itertools.tee(_streams.sweep_keys(self._native.refresh(), selection))
         blocks = self.stream(key for _, key in keys)
         return zip((label for label, _ in labels), blocks, strict=True)
+
+    def set_quota(self, size: int | str | None) -> None:
+        """Limits the room of its present name, as in "20TB". None ends that. Needs an admin."""
+        set_quota(self._session, self._ref, size)
 
     def keep_history(self, time: str | timedelta | None) -> None:
         """Says for how long its changes can be undone, as in "7d". None keeps none, and purges."""

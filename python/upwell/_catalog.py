@@ -126,6 +126,9 @@ class Contents:
         except (NotFound, InvalidArgument):
             return _native.declarations_in(self.attributes).steps or None
 
+    def has_interval(self, dim: str) -> bool:
+        return dim in _native.declarations_in(self.attributes).intervals
+
     def is_undeclared(self) -> bool:
         """Whether it has neither named the dimension of its steps, nor has a `time`."""
         if self.lone or any(map(self.attributes.get, (_native.STEPS_KEY, _native.ORDER_KEY))):

@@ -132,7 +132,8 @@ def connect(
     An operation fails after `timeout` seconds without progress. `credentials` is a directory, for
     when they are not in the usual places. `priority` says whose requests go first where they wait,
     up to what the credentials were granted. `read_ahead` is the most that this process holds of
-    cells that it fetched before they were asked for. 0 turns that off.
+    cells that it fetched before they were asked for. It may keep a quarter as much again of those
+    that it has read. 0 turns both off.
     """
     address = address or os.environ.get("UPWELL_CLUSTER")
     if not address:

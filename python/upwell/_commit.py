@@ -17,7 +17,6 @@ from upwell._labels import LabelChecks
 from upwell._point_limits import check_write
 from upwell._session import Session
 from upwell._spec import dims_of, extents, shape_of
-from upwell._steps import has_restarted
 from upwell._values import Values
 from upwell.errors import (
     Error,
@@ -70,8 +69,8 @@ class Draft:
         self._handles: list[_native.Array] = []
         self.judged_times: set[int] = set()  # The arrays whose new exact times have been noted.
         self._resized: dict[int, tuple[int, ...]] = {}
-        # By array and axis, where an append ends among withdrawn steps.
-        self._restart_stops: dict[tuple[int, int], int] = {}
+        # By array and axis, where an append ends, which may be among withdrawn steps or in a gap.
+        self._append_stops: dict[tuple[int, int], int] = {}
         self._expected: set[int] = set()
         self._grown_by_tickets: dict[int, list[int]] = {}
 
@@ -125,7 +124,7 @@ class Draft:
         ends = list(self.shape(info))
         for axis in axes:
             if ends[axis] == info.spec.shape[axis]:
-                ends[axis] = self._restart_stops.get((info.id, axis), ends[axis])
+                ends[axis] = self._append_stops.get((info.id, axis), ends[axis])
         return tuple(ends)
 
     def _plan(
@@ -194,6 +193,16 @@ class Draft:
         values.suit(spec)
         self.edits.expect_attributes(info.id, "", {k: attributes.get(k, "") for k in keys - {*own}})
 
+    def _judge_times(self, info: _native.ArrayInfo, given: Any) -> None:
+        """The client takes a time as it is, unless it is told that this was a float32."""
+        if info.id in self.judged_times:
+            self.edits.judge_times(info.id)
+        elif len(info.spec.shape) == 1 and _attributes.note(info.spec.attributes, "rough"):
+            from upwell._exact_times import was_float32  # It brings in cftime.
+
+            if was_float32(given):
+                self.edits.judge_times(info.id)
+
     def assign(
         self,
         session: Session,
@@ -214,6 +223,7 @@ class Draft:
             self._expect_ends(info, shape, at_ends, is_clipped)
         values = value if isinstance(value, Values) else Values(value, info.spec)
         self._suit(session, info, values)
+        self._judge_times(info, values.given)
         if values.labelled:
             selected = plan.selected_axes(shape)
             axes = [{dims[dim]: at for dim, at in axis.items()} for axis in selected]
@@ -271,12 +281,8 @@ class Draft:
             raise ValueError(f"every array must get as many steps along {dim!r}, but got {counts}")
         given = {array: None if isinstance(c, Promised) else c for array, c in cells.items()}
         check_write_size(sum(c.nbytes for c in given.values() if c is not None), "append less")
-        for array in given.keys() - self.judged_times:
-            is_rough = _attributes.note(infos[array].spec.attributes, "rough")
-            if is_rough and infos[array].spec.name.rpartition("/")[2] == dim:
-                from upwell._exact_times import note_appended  # It brings in cftime.
-
-                note_appended(session, self.edits, infos[array], values[array], cells[array])
+        for array in given:
+            self._judge_times(infos[array], values[array])
         count = max(counts.values())
         ranges = _native.GroupSteps.append(
             runs, session.writer(), self.edits, count, given, publish, repeat_labels, self.upserts
@@ -286,7 +292,6 @@ class Draft:
             for of_run, steps in zip(arrays, ranges, strict=True)
             for info in of_run
         }
-        is_restart = any(map(has_restarted, infos.values()))
         for info in infos.values():
             if not (added := indices[info.id]):
                 continue
@@ -302,8 +307,7 @@ class Draft:
                 places = dict(zip(info.spec.dims, spans, strict=True))
                 for labelled in own.labelled:
                     self.labels.expect(session, info, places, labelled.indexes)
-            if is_restart:
-                self._restart_stops[info.id, axis] = added.stop
+            self._append_stops[info.id, axis] = added.stop
             shape[axis] = max(shape[axis], added.stop)
             self._resized[info.id] = tuple(shape)
             self._expected.add(info.id)

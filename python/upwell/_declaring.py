@@ -2,9 +2,14 @@
 
 import operator
 from collections.abc import Iterable, Mapping
+from datetime import timedelta
 from typing import SupportsIndex
 
+import numpy as np
+
 from upwell import _native
+
+MAX_INTERVAL = timedelta(days=36500)
 
 
 def checked_dim(dim: str) -> str:
@@ -13,6 +18,22 @@ def checked_dim(dim: str) -> str:
     if not dim:
         raise ValueError("the name of a dimension cannot be empty")
     return dim
+
+
+def checked_interval(every: str | timedelta | np.timedelta64) -> timedelta:
+    """Zero for "none"."""
+    if isinstance(every, str):
+        return _native.parse_duration("0" if every == "none" else every)
+    span = (
+        every.astype("m8[us]", casting="same_kind").item()
+        if isinstance(every, np.timedelta64)
+        else every
+    )
+    if not isinstance(span, timedelta):
+        raise TypeError(f"an interval is a time such as '6h', or 'none', but got {every!r}")
+    if not timedelta() < span < MAX_INTERVAL:
+        raise ValueError(f"an interval must be positive, and under 100 years, but got {every}")
+    return span
 
 
 def checked_patterns(patterns: Iterable[str]) -> list[str]:

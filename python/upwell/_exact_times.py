@@ -1,6 +1,10 @@
-"""Notes the exact times of a coordinate that would pass for its float32 ones, and so for others."""
+"""Tells the client which times were float32, so that exact ones do not pass for those.
+
+src/api/exact_times.h notes the exact ones.
+"""
 
 import contextlib
+import json
 from dataclasses import replace
 from typing import Any
 
@@ -9,13 +13,11 @@ from numpy.typing import NDArray
 
 from upwell import _attributes, _native, _reading
 from upwell._files.packing import FACTORS
-from upwell._fills import cf_attrs, markers
+from upwell._fills import cf_attrs, is_hand_made, markers
 from upwell._indexing import plan_numpy
 from upwell._session import Session
 from upwell._steps import kept_runs
-from upwell._views.clocks import EXACT_NOTE, ROUGH_NOTE, Clock
-
-MARGIN_S = 1e-5  # Of a span of exact times, whose ends are floats themselves.
+from upwell._views.clocks import EXACT_NOTE, ROUGH_NOTE, Clock, Singles
 
 
 def set_note(edits: _native.Transaction, info: _native.ArrayInfo, key: str, note: Any) -> None:
@@ -43,21 +45,16 @@ def misread(clock: Clock, cells: NDArray[Any], missing: NDArray[Any]) -> NDArray
     return cells[:0]
 
 
-def without_drift(clock: Clock, cells: NDArray[Any]) -> NDArray[Any]:
-    """A float64 that has drifted from a whole second stands for that, and so is not exact."""
-    wide = cells.astype(float) if cells.dtype.kind == "f" else cells
-    return np.asarray(cells[~np.isin(wide, misread(replace(clock, rough=()), wide, wide[:0]))])
+def exact_spans(spec: _native.ArraySpec, old: Any, exact: Any) -> Any:
+    """The note once the `exact` cells are so, or None if it stays. `old` keep their meaning."""
+    stored, given = (np.asarray(own, spec.dtype).tobytes() for own in (old, exact))
+    return json.loads(_native.exact_note_with(spec, stored, given, True) or "null")
 
 
-def exact_spans(clock: Clock, old: NDArray[Any], new: NDArray[Any]) -> list[list[float]] | None:
-    """The note once the `new` cells are exact, or None if it stays. Both are `misread`."""
-    if len(cells := np.union1d(old, new)) == len(np.unique(old)):
-        return None
-    # One span will do for as long as no time that was a float lies between them.
-    edges = np.diff(clock.are_exact(cells) | ~np.isin(cells, old), prepend=0, append=0)
-    seconds = clock.seconds(cells)
-    firsts, lasts = seconds[edges[:-1] > 0] - MARGIN_S, seconds[edges[1:] < 0] + MARGIN_S
-    return [*np.column_stack([firsts, lasts]).tolist()]
+def has_all_notes(spec: _native.ArraySpec) -> bool:
+    """Whether the notes tell of every float32 that it has taken. Releases up to 0.6.0 did not."""
+    notes = (_attributes.note(spec.attributes, key) for key in (ROUGH_NOTE, EXACT_NOTE))
+    return is_hand_made(spec) or any(isinstance(note, list) for note in notes)
 
 
 def noted_clock(spec: _native.ArraySpec) -> Clock | None:
@@ -78,29 +75,58 @@ def note_exact(
     may_drift: bool = True,
 ) -> None:
     """`exact` are those of the coordinate's new cells that never were float32."""
-    if not (clock and clock.rough and len(info.spec.shape) == 1):
-        return
-    missing = markers(cf_attrs(info.spec), np.dtype(info.spec.dtype))
-    new = misread(clock, np.asarray(exact), missing)
-    if clock.are_exact(new := without_drift(clock, new) if may_drift else new).all():
-        return
-    old = misread(clock, stored_times(session.open_array(info), info), missing)
-    if spans := exact_spans(clock, old, new):
-        set_note(edits, info, EXACT_NOTE, spans)
+    if clock and clock.rough:
+        cells = np.asarray(exact, info.spec.dtype).tobytes()
+        if note := _native.note_exact_times(session.client, info, cells, may_drift, edits):
+            info.spec.attributes |= {f"upwell:{EXACT_NOTE}": note}
 
 
-def note_appended(
+def note_rough(
     session: Session,
     edits: _native.Transaction,
     info: _native.ArrayInfo,
-    given: Any,
-    cells: NDArray[Any],
+    clock: Clock,
+    more: Singles | None,
+) -> bool:
+    """Notes the floats that the array's new times were. Returns whether that is news. The stored
+    times mean by the `clock` what they did."""
+    old, rougher = _attributes.note(info.spec.attributes, ROUGH_NOTE), clock.roughened(more)
+    if rougher.note == old:
+        return False
+    set_note(edits, info, ROUGH_NOTE, rougher.note)
+    if rougher.rough and rougher.rough != clock.rough and len(info.spec.shape) == 1:
+        stored, spec = stored_times(session.open_array(info), info), copy_of(info.spec)
+        rough = misread(clock, stored, markers(cf_attrs(spec), stored.dtype))
+        spec.attributes |= _attributes.encode({}, {ROUGH_NOTE: rougher.note})
+        if spans := exact_spans(spec, rough, stored):
+            set_note(edits, info, EXACT_NOTE, spans)
+    return True
+
+
+def note_rough_files(
+    session: Session, edits: _native.Transaction, info: _native.ArrayInfo, more: Singles, cells: Any
 ) -> None:
-    """For what a program gives to a handle. That is meant as it is, unless it was float32."""
+    """For new `cells`, of which some were such floats. Most leave the note as it is."""
+    spec, attrs = info.spec, cf_attrs(info.spec)
+    if not (more and has_all_notes(spec) and spec.dtype != "float32") or attrs.keys() & FACTORS:
+        return
+    if clock := noted_clock(spec) or Clock.of(attrs, cells.dtype):
+        known, needed = (misread(c, cells, cells[:0]).size for c in (clock, clock.roughened(more)))
+        if needed > known and note_rough(session, edits, info, clock, more):
+            spec.attributes |= _attributes.encode({}, {ROUGH_NOTE: clock.roughened(more).note})
+
+
+def copy_of(spec: _native.ArraySpec) -> _native.ArraySpec:
+    copy = _native.ArraySpec()
+    for key in ("name", "shape", "dims", "dtype", "fill_value", "attributes"):
+        setattr(copy, key, getattr(spec, key))
+    return copy
+
+
+def was_float32(given: Any) -> bool:
+    """For what a program gives to a handle."""
     if hasattr(given, "encoding"):
         from upwell._xarray.times import roughness
 
-        is_rough = bool(roughness(getattr(given, "variable", given)))
-    else:
-        is_rough = np.asarray(given).dtype == np.float32
-    note_exact(session, edits, info, None if is_rough else noted_clock(info.spec), cells)
+        return bool(roughness(getattr(given, "variable", given)))
+    return bool(np.asarray(given).dtype == np.float32)

@@ -15,9 +15,17 @@ from upwell._attributes import Attributes
 from upwell._catalog import Contents, exists, join
 from upwell._commit import Draft, after_commit, commit
 from upwell._dates import DatesOrSteps, as_dates
-from upwell._declaring import checked_count, checked_dim, checked_patterns, cycle_rule, is_finished
+from upwell._declaring import (
+    checked_count,
+    checked_dim,
+    checked_interval,
+    checked_patterns,
+    cycle_rule,
+    is_finished,
+)
 from upwell._growing import append_to_all, covered_runs, dim_to_append
 from upwell._history import PastMoment, When, find_moment, history_of, keep_history
+from upwell._room import Usage, set_quota, usage_of
 from upwell._session import Session
 from upwell._spec import Chunks, make_spec
 from upwell._steps import checked_step, steps_to_drop, wait_limit
@@ -149,6 +157,10 @@ class Namespace:
     def __delitem__(self, name: str) -> None:
         self.delete(name)
 
+    def usage(self, name: str = "") -> Usage:
+        """The room that it holds, or that name below it, even after a delete."""
+        return usage_of(self._session, join(self._ref, name) if name != "" else self._ref)
+
     def __contains__(self, name: str) -> bool:
         if (found := exists(self._session, join(self._ref, name))) or not self._ref:
             return found
@@ -190,6 +202,10 @@ class Group(Namespace):
 
         return Attributes(lambda: self._contents(levels=0).attributes, change)
 
+    def set_quota(self, size: int | str | None) -> None:
+        """Limits the room of its present name, as in "20TB". None ends that. Needs an admin."""
+        set_quota(self._session, self._ref, size)
+
     def keep_history(self, time: str | timedelta | None) -> None:
         """Says for how long its changes can be undone, as in "7d". None keeps none, and purges."""
         keep_history(self._session, self._ref, time)
@@ -198,10 +214,14 @@ class Group(Namespace):
         """A handle to this version of all below. With a name, it lasts until it is deleted."""
         return Group(self._session.frozen(0, self._ref, name), self._ref)
 
-    def set_steps(self, dim: str) -> None:
-        """Says that its steps run along this dimension."""
-        dim = checked_dim(dim)
-        commit(self._session, lambda draft: draft.edits.set_steps(self._ref, dim))
+    def set_steps(self, dim: str, *, every: str | timedelta | None = None) -> None:
+        """Says that its steps run along this dimension. With `every`, such as "6h", an append that
+        skips times leaves a gap for them, which a later one fills. "none" ends that."""
+        dim, client = checked_dim(dim), self._session.writer()
+        if every is None:
+            commit(self._session, lambda draft: draft.edits.set_steps(self._ref, dim))
+        else:
+            client.commit(_native.plan_steps(client, self._ref, dim, checked_interval(every)))
 
     @property
     def steps(self) -> str | None:

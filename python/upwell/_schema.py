@@ -154,6 +154,8 @@ def array_specs(
         dims = _stored_dims(variable, sizes[path.rpartition("/")[0]])
         orders = [order, (steps or {}).get(parent_of(path)), *times]
         notes = variable.notes | {"attributes": list(variable.attrs)}
+        if tuple(dims) == (path.rpartition("/")[2],) and has_time_units(variable.attrs):
+            notes.setdefault("exact", [])  # It has all the notes of its times.
         if tuple(dims) != variable.dims:
             notes["dims"] = variable.dims
         describe = functools.partial(

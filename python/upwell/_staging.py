@@ -15,7 +15,7 @@ from upwell._catalog import Contents, exists
 from upwell._commit import Draft, commit
 from upwell._files import overwrites
 from upwell._session import Session
-from upwell.errors import AlreadyExists, Error, NotFound
+from upwell.errors import AlreadyExists, Error, NotFound, QuotaExceeded
 
 STAGING_GROUP = ".staging"
 # Leaves most of a name's bytes for the paths below it.
@@ -281,6 +281,11 @@ class Staging:
             overtaken = isinstance(error, NotFound) and not exists(self.session, self._group)
             if not resumable or (isinstance(error, ValueError) and not isinstance(error, Error)):
                 clean_up(self._give_up)
+            elif isinstance(error, QuotaExceeded):
+                raise QuotaExceeded(
+                    f"{error}. What has been copied still counts, so that a new try can go on from "
+                    f"there; to give it up, delete the group {self._group!r}"
+                ) from error
             if overtaken or isinstance(error, AlreadyExists):
                 raise AlreadyExists(
                     f"another client has made {self.target!r} meanwhile, or is making it"

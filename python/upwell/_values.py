@@ -74,6 +74,7 @@ class Values:
         copier: Copier | None = None,
     ) -> None:
         self._spec, self._exact, self._copier = spec, exact, copier
+        self.given = value  # Only its type and encoding may be relied on.
         self.labelled: list[Labelled] = []  # The value itself, or those in its lists.
         self._meanings: list[Meant] = []
         self._masked: list[tuple[NDArray[Any], NDArray[np.bool_]]] = []

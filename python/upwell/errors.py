@@ -47,6 +47,10 @@ class LimitExceeded(Error, ValueError):
     """The request is past a stated limit. Make it smaller."""
 
 
+class QuotaExceeded(Error):
+    """The write would take a name past its quota. Free some of its room, or ask for more."""
+
+
 class PermissionDenied(Error, PermissionError):
     """The credentials do not allow it, or the handle is read-only."""
 
@@ -79,6 +83,7 @@ _CLASSES: dict[int, type[Error]] = {
     12: TimedOut,
     14: StorageError,
     15: NoSpace,
+    21: QuotaExceeded,
 }
 
 

@@ -6,12 +6,16 @@
 #include <ranges>
 #include <set>
 
+#include "api/exact_times.h"
+#include "api/float_times.h"
+#include "api/intervals.h"
 #include "api/step_labels.h"
 #include "base/bytes.h"
 #include "base/limits.h"
 #include "base/range_set.h"
 #include "base/status.h"
 #include "grid/labels.h"
+#include "grid/packed_fill.h"
 #include "log/datasets/placing.h"
 #include "log/datasets/publication.h"
 #include "log/datasets/step_rules.h"
@@ -31,7 +35,8 @@ struct SeriesArray {
       rewritten = RangeSet::Of(array.rewritten);
       dropped = RangeSet::Of(array.dropped);
       unwritten = RangeSet::Of(array.unwritten);
-      doubted = RangeSet::Of(array.mixed) - RangeSet::Of(array.superseded);
+      superseded = RangeSet::Of(array.superseded);
+      doubted = RangeSet::Of(array.mixed) - superseded;
     }
     last_run = has_steps() ? array.withdrawn_from.value_or(kMaxExtent) : kMaxExtent;
     for (const Edit& edit : transaction.edits) {
@@ -46,6 +51,10 @@ struct SeriesArray {
       }
     }
     unwritten.Add(array.spec.shape[axis], kMaxExtent);
+    for (const BoxWrite& write : transaction.writes) {
+      if (write.array == array.id && axis < write.box.rank())
+        given.Add(write.box[axis].start, write.box[axis].stop);
+    }
   }
 
   bool has_steps() const { return axis == info->order_dim; }
@@ -59,8 +68,9 @@ struct SeriesArray {
   const ArrayInfo* info;
   int axis;
   std::vector<std::int64_t> shape;
-  RangeSet published, withdrawn, rewritten, dropped, unwritten;
+  RangeSet published, withdrawn, rewritten, superseded, dropped, unwritten;
   RangeSet doubted;  // Their cells may be this run's. The log judges that when they are published.
+  RangeSet given;    // The transaction writes to them.
   std::int64_t last_run;  // Where the withdrawn steps that reach the end begin.
   bool decides = false;
   bool follows = false;
@@ -199,9 +209,19 @@ class AppendEditor {
     const bool is_withdrawn = Holds(array.withdrawn, step);
     if (Holds(array.dropped, step) ? !is_withdrawn : Holds(array.unwritten, step)) return false;
     if (RelabelsFor(array, step, start)) return true;
-    // A late variable's cells were worked out from the step that is being replaced.
-    return is_withdrawn && !Holds(array.rewritten, step) && !Holds(array.doubted, step) &&
-           (array.follows || !table_.KeepsLabels(step, start));
+    if (!is_withdrawn || Holds(array.rewritten, step) || Holds(array.doubted, step)) return false;
+    if (!array.follows) return !table_.KeepsLabels(step, start);
+    // A late variable's cells were worked out from the step that is being replaced, unless they
+    // were written or kept since the restart.
+    return Holds(array.superseded, step) || Holds(array.dropped, step) || !IsBeingRerun(step);
+  }
+
+  // False if the whole run keeps its cells, or was withdrawn by a release that left no marks.
+  bool IsBeingRerun(std::int64_t step) const {
+    return std::ranges::any_of(arrays_, [step](const SeriesArray& array) {
+      return array.decides && (Holds(array.superseded, step) || Holds(array.doubted, step) ||
+                               Holds(array.rewritten, step));
+    });
   }
 
   // Whether they were stored ahead. To write them again would end the addresses that served them.
@@ -232,7 +252,7 @@ class AppendEditor {
       if (!is_given && HasLeftovers(array, step, steps.start)) leftovers.Add(step, step + 1);
       // Cells that are kept stay withdrawn until somebody publishes them. Of a late variable's, the
       // log decides whether this append does.
-      const bool is_judged = new_.publish || Holds(array.doubted, step);
+      const bool is_judged = new_.publish || !Holds(array.unwritten, step);
       const bool stays = array.follows ? is_judged && !Holds(leftovers, step) : !new_.publish;
       if (stays && !is_given && Holds(array.withdrawn, step) &&
           (array.follows || table_.KeepsLabels(step, steps.start)))
@@ -327,10 +347,21 @@ Status CheckCells(const std::vector<SeriesArray>& arrays, const NewSteps& steps,
                fmt::join(lacking, "', '"));
 }
 
+// The coordinate with the note that its new cells need, or nothing if it has that.
+Result<std::optional<ArrayInfo>> WithExactTimes(const Cluster& cluster, const ArrayInfo& coordinate,
+                                                std::span<const std::byte> cells,
+                                                Transaction& transaction) {
+  std::optional<ArrayInfo> noted;
+  if (std::ranges::count(transaction.judged_times, coordinate.id) > 0) return noted;
+  UPWELL_LET(note, NoteExactTimes(cluster, coordinate, cells, /*may_drift=*/true, transaction));
+  if (note) noted.emplace(coordinate).spec.attributes[kExactTimesKey] = *note;
+  return noted;
+}
+
 // Adds a column for each coordinate that the append gives labels.
 Status ReadColumns(const Cluster& cluster, const GroupSteps& run,
                    const std::vector<SeriesArray>& arrays, const NewSteps& steps,
-                   const Transaction& transaction, StepTable& table) {
+                   Transaction& transaction, StepTable& table) {
   const std::int64_t end = steps.step.value_or(table.length);
   const bool go_to_end = std::ranges::all_of(arrays, [end](const SeriesArray& array) {
     return array.shape[array.axis] == end && array.info->spec.shape[array.axis] == end &&
@@ -338,20 +369,21 @@ Status ReadColumns(const Cluster& cluster, const GroupSteps& run,
   });
   const std::set<std::string> other_times = OtherTimes(run.arrays(), run.dim());
   for (const SeriesArray& array : arrays) {
-    const ArrayInfo& info = *array.info;
-    const auto cells = steps.cells.find(info.id);
-    const bool is_index = IsCoordinate(info.spec, run.dim());
+    const auto cells = steps.cells.find(array.info->id);
+    const bool is_index = IsCoordinate(array.info->spec, run.dim());
     if (cells == steps.cells.end() || !cells->second || steps.count == 0 ||
-        (!is_index && !other_times.contains(info.spec.name))) {
+        (!is_index && !other_times.contains(array.info->spec.name))) {
       continue;
     }
+    UPWELL_LET(noted, WithExactTimes(cluster, *array.info, *cells->second, transaction));
+    const ArrayInfo& info = noted ? *noted : *array.info;
     LabelColumn& column =
         table.columns.emplace_back(LabelColumn{.name = info.spec.name,
                                                .is_index = is_index,
                                                .holds_dates = HoldsTimes(info.spec),
                                                .given = ParseLabels(info, *cells->second)});
     // Where steps can only go to the end, it is enough to know that they follow all others.
-    if (go_to_end && is_index) {
+    if (go_to_end && is_index && run.interval().count() == 0) {
       UPWELL_LET(follow, FollowManyLabels(cluster, info, column.given));
       if (follow) continue;
     }
@@ -365,31 +397,121 @@ Status ReadColumns(const Cluster& cluster, const GroupSteps& run,
   return {};
 }
 
-Result<Range> AppendToRun(const Cluster& cluster, const GroupSteps& run,
-                          const std::vector<SeriesArray>& arrays, bool is_part,
-                          const NewSteps& steps, Transaction& transaction) {
-  UPWELL_TRY(CheckCells(arrays, steps, run.dim()));
-  StepTable table = TableOf(arrays);
-  UPWELL_TRY(ReadColumns(cluster, run, arrays, steps, transaction, table));
-  const LabelColumn* labels = table.Key();
-  const SeriesArray* key = nullptr;
-  PlaceRequest request{steps.count, steps.step, steps.repeat_labels};
-  request.starts_forwards = steps.starts_forwards;
-  for (const SeriesArray& array : arrays) {
-    if (labels != nullptr && array.info->spec.name == labels->name) key = &array;
-    if (!array.has_steps() || !array.info->retained_steps) continue;
-    request.order_matters = true;
-    request.starts_forwards |= *array.info->retained_steps <= steps.count;
+Status ReadInterval(const GroupSteps& run, const std::vector<SeriesArray>& arrays,
+                    const SeriesArray* key, const NewSteps& steps, StepTable& table) {
+  if (run.interval().count() == 0 || steps.count == 0) return {};
+  if (key == nullptr) {
+    if (steps.step || !steps.publish) return {};
+    return Error(Code::kInvalidArgument,
+                 "'{}' has an interval, so an append needs a coordinate '{}' with its times; or "
+                 "else end the interval with every='none'",
+                 run.name(), run.dim());
   }
-  // A resize may have given steps their labels again, while their cells are still withdrawn.
-  if (key != nullptr && key->has_steps())
-    table.next = std::clamp(key->last_run, table.next, table.length);
-  UPWELL_LET(start, PlaceSteps(table, request));
-  const Range added{start, start + steps.count};
-  if (steps.count > 0)
-    UPWELL_TRY(AppendEditor(arrays, table, key, steps, is_part).Add(added, transaction));
-  return added;
+  UPWELL_LET(interval, IntervalIn(key->info->spec, run.interval()));
+  table.interval = interval;
+  table.gaps = RangeSet(0, table.length);
+  for (const SeriesArray& array : arrays) {
+    if (!array.decides) continue;
+    table.gaps.Intersect(array.unwritten - array.published - array.withdrawn - array.given);
+  }
+  return {};
 }
+
+class RunAppender {
+ public:
+  RunAppender(const Cluster& cluster, const GroupSteps& run, const Publication& publication,
+              const std::vector<ArrayInfo>& others, bool is_part, Transaction& transaction)
+      : cluster_(cluster),
+        run_(run),
+        publication_(publication),
+        others_(others),
+        is_part_(is_part),
+        transaction_(transaction) {}
+
+  Result<Range> Append(const NewSteps& steps) {
+    UPWELL_TRY(Read(steps));
+    UPWELL_LET(gap, LabelsOfGap(table_, request_));
+    if (key_ != nullptr && !gap.empty()) {
+      UPWELL_TRY(CheckWindowOutlasts(std::ssize(gap), steps.count));
+      UPWELL_TRY(LeaveGap(*key_->info, gap));
+      UPWELL_TRY(Read(steps));
+    }
+    return Add(steps);
+  }
+
+ private:
+  // Finds how the transaction leaves the run so far.
+  Status Read(const NewSteps& steps) {
+    arrays_ = SeriesOf(run_.ordered(), others_, run_.dim(), publication_, transaction_);
+    UPWELL_TRY(CheckCells(arrays_, steps, run_.dim()));
+    table_ = TableOf(arrays_);
+    UPWELL_TRY(ReadColumns(cluster_, run_, arrays_, steps, transaction_, table_));
+    const LabelColumn* labels = table_.Key();
+    key_ = nullptr;
+    request_ = {steps.count, steps.step, steps.repeat_labels};
+    request_.starts_forwards = steps.starts_forwards || run_.interval().count() > 0;
+    for (const SeriesArray& array : arrays_) {
+      if (labels != nullptr && array.info->spec.name == labels->name) key_ = &array;
+      if (!array.has_steps() || !array.info->retained_steps) continue;
+      request_.order_matters = true;
+      request_.starts_forwards |= *array.info->retained_steps <= steps.count;
+    }
+    // A resize may have given steps their labels again, while their cells are still withdrawn.
+    if (key_ != nullptr && key_->has_steps())
+      table_.next = std::clamp(key_->last_run, table_.next, table_.length);
+    return ReadInterval(run_, arrays_, key_, steps, table_);
+  }
+
+  // Requires that it has just read them.
+  Result<Range> Add(const NewSteps& steps) {
+    UPWELL_LET(start, PlaceSteps(table_, request_));
+    const Range added{start, start + steps.count};
+    if (steps.count > 0)
+      UPWELL_TRY(AppendEditor(arrays_, table_, key_, steps, is_part_).Add(added, transaction_));
+    return added;
+  }
+
+  // A window counts a gap like any step, and history keeps nothing of what a window frees.
+  Status CheckWindowOutlasts(std::int64_t gap, std::int64_t count) const {
+    for (const SeriesArray& array : arrays_) {
+      const std::int64_t window = array.has_steps() ? array.info->retained_steps.value_or(0) : 0;
+      if (window <= count || gap + count < window) continue;
+      return Error(
+          Code::kInvalidArgument,
+          "that time leaves a gap of {} steps, so the window of '{}' would free all that it "
+          "holds; if that is meant, retain more steps or end the interval for this append",
+          gap, array.info->spec.name);
+    }
+    return {};
+  }
+
+  // Adds steps that have only their labels, as a resize with times does.
+  Status LeaveGap(const ArrayInfo& key, const std::vector<StepLabel>& labels) {
+    for (const SeriesArray& array : arrays_) {
+      if (array.info != &key) UPWELL_TRY(CheckMayBeUnwritten(array.info->spec));
+    }
+    const auto cells = CellsOfLabels(key.spec, labels);
+    const NewSteps gap{.count = std::ssize(labels),
+                       .cells = {{key.id, std::as_bytes(std::span(*cells))}},
+                       .publish = false};
+    UPWELL_TRY(Read(gap));
+    const std::size_t first_write = transaction_.writes.size();
+    const Status status = Add(gap).status();
+    for (BoxWrite& write : transaction_.writes | std::views::drop(first_write)) write.owner = cells;
+    return status;
+  }
+
+  const Cluster& cluster_;
+  const GroupSteps& run_;
+  const Publication& publication_;
+  const std::vector<ArrayInfo>& others_;
+  const bool is_part_;
+  Transaction& transaction_;
+  std::vector<SeriesArray> arrays_;
+  StepTable table_;
+  PlaceRequest request_;
+  const SeriesArray* key_ = nullptr;  // It has the table's key.
+};
 
 }  // namespace
 
@@ -450,11 +572,11 @@ Result<std::vector<Range>> GroupSteps::AppendToRuns(const Cluster& cluster,
   std::vector<Range> added;
   for (std::size_t i = 0; i < runs.size(); ++i) {
     const GroupSteps& run = runs[i];
-    const auto arrays =
-        SeriesOf(run.ordered_, run.others_, run.dim_, *run.publication_, transaction);
-    const bool is_part = run.reference_.empty() && !arrays.empty() &&
-                         arrays.front().info->spec.name.find('/') != std::string::npos;
-    UPWELL_LET(range, AppendToRun(cluster, run, arrays, is_part, shares[i], transaction));
+    const std::vector<ArrayInfo>& some = run.ordered_.empty() ? run.others_ : run.ordered_;
+    const bool is_part = run.reference_.empty() && !some.empty() &&
+                         some.front().spec.name.find('/') != std::string::npos;
+    RunAppender appender(cluster, run, *run.publication_, run.others_, is_part, transaction);
+    UPWELL_LET(range, appender.Append(shares[i]));
     added.push_back(range);
   }
   return added;

@@ -17,6 +17,7 @@ namespace {
 
 static_assert(UPWELL_MAX_RANK == kMaxRank);
 static_assert(UPWELL_NO_SPACE == static_cast<int>(Code::kNoSpace));
+static_assert(UPWELL_QUOTA_EXCEEDED == static_cast<int>(Code::kQuotaExceeded));
 
 constexpr double kLongestSeconds = 1e9;
 
@@ -176,6 +177,16 @@ upwell_code upwell_open(const upwell_cluster* cluster, const char* name, upwell_
   if (array != nullptr) *array = nullptr;
   return Report({cluster, name, array},
                 [&] { return Adopt(cluster->cluster, cluster->cluster.OpenArray(name), array); });
+}
+
+upwell_code upwell_usage(const upwell_cluster* cluster, const char* name, int64_t* charged_bytes,
+                         int64_t* quota_bytes) {
+  return Report({cluster, name, charged_bytes, quota_bytes}, [&]() -> Status {
+    UPWELL_LET(room, cluster->cluster.UsageOf(name));
+    *charged_bytes = room.charged_bytes;
+    *quota_bytes = room.quota_bytes.value_or(-1);
+    return {};
+  });
 }
 
 upwell_code upwell_remove(const upwell_cluster* cluster, const char* name) {

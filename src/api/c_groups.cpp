@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 
 #include "api/c_handles.h"
+#include "base/sizes.h"
 #include "grid/reference.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are C's.
@@ -115,6 +116,14 @@ upwell_code upwell_group_retain_along(const upwell_group* group, const char* dim
 upwell_code upwell_group_set_steps(const upwell_group* group, const char* dim) {
   return Report({group, dim}, [&] {
     return group->cluster.Commit({.edits = {edit::SetSteps{group->name, dim}}});
+  });
+}
+
+upwell_code upwell_group_set_interval(const upwell_group* group, const char* dim, double seconds) {
+  return Report({group, dim}, [&]() -> Status {
+    UPWELL_LET(interval, ParseDuration(fmt::format("{:f} s", seconds)));
+    UPWELL_LET(plan, PlanSteps(group->cluster, group->name, dim, interval));
+    return group->cluster.Commit(plan).status();
   });
 }
 

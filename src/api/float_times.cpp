@@ -47,6 +47,13 @@ double SingleSpacingNs(Instant time, const Calendar::Units& units, double error_
   return 0;
 }
 
+bool CanBeTime(long double count) { return std::abs(count) < 1e19L; }
+
+// Dates that are decoded from floats have microseconds.
+bool Differ(Instant a, Instant b, int digits) {
+  return std::max(a, b) - std::min(a, b) > (digits == 0 ? 0 : 500);
+}
+
 Result<Calendar::Units> UnitsOfTimes(const Attributes& attributes) {
   const std::string units = TextOf(attributes, "units");
   UPWELL_LET(calendar, Calendar::Named(TextOf(attributes, "calendar")));
@@ -89,7 +96,7 @@ FloatTimes::FloatTimes(const ArraySpec& coordinate) {
     if (one.is_array() && one.size() == 2 && seconds(one[1]) > 0)
       singles_.push_back({units_->origin + seconds(one[0]), seconds(one[1])});
   }
-  const auto exact = coordinate.attributes.find("upwell:exact");  // See Python's `Clock.exact`.
+  const auto exact = coordinate.attributes.find(kExactTimesKey);
   if (exact == coordinate.attributes.end()) return;
   for (const auto& one :
        nlohmann::json::parse(exact->second, nullptr, /*allow_exceptions=*/false)) {
@@ -98,15 +105,40 @@ FloatTimes::FloatTimes(const ArraySpec& coordinate) {
   }
 }
 
-long double FloatTimes::MeantBy(long double count) const {
-  if (!units_ || !(std::abs(count) < 1e19L)) return count;
-  const Instant time = units_->origin + static_cast<Instant>(std::rint(count * units_->length));
+Instant FloatTimes::TimeOf(long double count) const {
+  return units_->origin + static_cast<Instant>(std::rint(count * units_->length));
+}
+
+Instant FloatTimes::Rounded(long double count, const std::vector<Calendar::Units>& singles) const {
   const auto spacing_ns = static_cast<double>(FloatSpacing(count, digits_) * units_->length);
-  const bool is_exact = std::ranges::any_of(
+  return MeantTime(TimeOf(count), spacing_ns, singles);
+}
+
+Instant FloatTimes::Plain(long double count) const {
+  return digits_ == 0 || units_->length <= kWholeSecondNs ? TimeOf(count) : Rounded(count, {});
+}
+
+bool FloatTimes::IsNotedExact(long double count) const {
+  const Instant time = TimeOf(count);
+  return std::ranges::any_of(
       exact_, [time](const auto& span) { return span.first <= time && time <= span.second; });
-  if (is_exact && (digits_ == 0 || units_->length <= kWholeSecondNs)) return count;
-  const Instant meant =
-      is_exact ? MeantTime(time, spacing_ns, {}) : MeantTime(time, spacing_ns, singles_);
+}
+
+bool FloatTimes::PassesForSingle(long double count) const {
+  return CanBeTime(count) && Differ(Rounded(count, singles_), Plain(count), digits_);
+}
+
+bool FloatTimes::HasDrifted(long double count) const {
+  return Differ(Rounded(count, {}), Plain(count), digits_);
+}
+
+double FloatTimes::SecondsOf(long double count) const {
+  return static_cast<double>(count * units_->length / kWholeSecondNs);
+}
+
+long double FloatTimes::MeantBy(long double count) const {
+  if (!units_ || !CanBeTime(count)) return count;
+  const Instant meant = IsNotedExact(count) ? Plain(count) : Rounded(count, singles_);
   if (meant % kWholeSecondNs != 0) return count;
   return static_cast<long double>(meant - units_->origin) / units_->length;
 }

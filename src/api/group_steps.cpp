@@ -12,6 +12,7 @@
 #include "grid/reference.h"
 #include "log/datasets/cover.h"
 #include "log/datasets/publication.h"
+#include "log/records/declarations.h"
 #include "log/state/catalog_rules.h"
 #include "upwell/upwell.h"
 
@@ -115,6 +116,10 @@ GroupSteps GroupSteps::Along(const Listing& listing, const std::string& dim) {
   steps.publication_ = std::make_shared<Publication>(Publication::Of(listing, group, dim));
   steps.inferred_members_ = steps.publication_->inferred_members();
   for (const ArrayInfo& array : listing.arrays) steps.AddIfCovered(array);
+  for (const auto& [name, attributes] : listing.groups) {
+    if (attributes.contains(kIntervalKeyStart + dim))
+      steps.intervals_[name] = DeclarationsIn(attributes).intervals.at(dim);
+  }
   return steps;
 }
 
@@ -128,6 +133,8 @@ GroupSteps GroupSteps::PartFor(const std::string& holder, Publication publicatio
   part.name_ = reference_.empty() ? name_ : holder;
   part.reference_ = reference_.empty() || holder == name_ ? reference_ : holder;
   part.dim_ = dim_;
+  if (const auto found = intervals_.find(holder); found != intervals_.end())
+    part.intervals_.insert(*found);
   part.publication_ = std::make_shared<Publication>(std::move(publication));
   return part;
 }
@@ -189,6 +196,12 @@ std::set<std::uint64_t> GroupSteps::labels() const {
     }
   }
   return labels;
+}
+
+std::chrono::nanoseconds GroupSteps::interval() const {
+  if (ordered_.empty()) return {};
+  const auto found = intervals_.find(publication_->RunOf(ordered_.front().id));
+  return found != intervals_.end() ? found->second : std::chrono::nanoseconds();
 }
 
 std::vector<Range> GroupSteps::withdrawn() const {

@@ -4,7 +4,7 @@
 
 #include "api/handles.h"
 #include "api/pool_fetcher.h"
-#include "client/cluster/buffers.h"
+#include "base/page_pool.h"
 #include "client/cluster/metadata.h"
 #include "client/read/joint_read.h"
 #include "host/posix.h"
@@ -111,7 +111,7 @@ Result<JointReader::Plan> JointReader::PlanRead(std::vector<Piece> pieces) const
     if (piece.bytes <= 0 || __builtin_add_overflow(work->bytes, piece.bytes, &work->bytes))
       return Error(Code::kInvalidArgument, "a read cannot have a piece of {} bytes", piece.bytes);
   }
-  work->cells = AllocateCells(work->bytes);
+  work->cells = TryAllocate(work->bytes);
   if (work->cells) return Plan{work};
   return Error(Code::kLimitExceeded, "there is no memory for {} bytes; read less at once",
                work->bytes);

@@ -178,6 +178,7 @@ Task<Result<std::optional<Transaction>>> CompareLabelWrites(Client& client, Name
   std::map<std::uint64_t, Appended> appends = AppendedBy(transaction);
   const bool is_further_rank = transaction.share && transaction.share->rank > 0;
   std::map<std::uint64_t, std::shared_ptr<Reader>> readers;
+  std::vector<std::uint64_t> opened;
   std::vector<LabelWrite> found;
   for (std::size_t place = 0; place < transaction.writes.size(); ++place) {
     const BoxWrite& write = transaction.writes[place];
@@ -209,13 +210,17 @@ Task<Result<std::optional<Transaction>>> CompareLabelWrites(Client& client, Name
         (is_appended || WithdrawnSteps(entry).Touches(write.box[0]) ||
          (!GoesToNewSteps(write, entry) && SeemsToBeClock(facts->info.spec, entry.spec.order)));
     if (!is_label && !may_redate) continue;
-    if (!readers.contains(write.array)) {
-      UPWELL_CO_LET(reader, co_await OpenArray(client, ArrayId{write.array}));
-      readers.emplace(write.array, std::move(reader));
-    }
+    if (readers.emplace(write.array, nullptr).second) opened.push_back(write.array);
     const bool may_relabel = is_label && !is_appended && (is_coordinate || !is_further_rank);
-    found.push_back({place, readers.at(write.array), may_relabel});
+    found.push_back({place, nullptr, may_relabel});
   }
+  const auto open = [&](std::size_t i) -> Task<Status> {
+    UPWELL_CO_LET(reader, co_await OpenArray(client, ArrayId{opened[i]}));
+    readers.at(opened[i]) = std::move(reader);
+    co_return Status();
+  };
+  UPWELL_CO_TRY(co_await ForEach(opened.size(), kComparisonsAtOnce, open));  // They share barriers.
+  for (LabelWrite& write : found) write.reader = readers.at(transaction.writes[write.place].array);
   UPWELL_CO_TRY(co_await ForEach(found.size(), kComparisonsAtOnce, [&](std::size_t i) {
     return CompareLabelWrite(client, transaction.writes[found[i].place], found[i]);
   }));

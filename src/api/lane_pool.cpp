@@ -11,7 +11,6 @@
 #include <tuple>
 
 #include "client/catalog/snapshots.h"
-#include "client/cluster/buffers.h"
 #include "host/address.h"
 #include "host/cores.h"
 #include "host/credentials.h"
@@ -74,9 +73,7 @@ Result<std::shared_ptr<LanePool>> LanePool::Open(const std::string& addresses,
       LaneRecipe{
           .view = std::make_shared<ClusterView>(seeds),
           .client = {.timeout = timeout, .token = credentials.token, .priority = options.priority},
-          .network = {.tls = credentials.tls,
-                      .node_users = credentials.node_users,
-                      .allocate_cells = AllocateMessageBuffer},
+          .network = {.tls = credentials.tls, .node_users = credentials.node_users},
           .authority = credentials.authority},
       options.io_threads);
 

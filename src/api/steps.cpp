@@ -1,5 +1,6 @@
 // The calls of the public `Cluster` that wait for names and for groups' steps.
 #include "api/handles.h"
+#include "client/cluster/group_wait.h"
 #include "client/cluster/metadata.h"
 
 namespace upwell {
@@ -10,12 +11,15 @@ using Timeout = std::optional<std::chrono::milliseconds>;
 // A group that has no arrays yet, or lacks members, gives nothing to wait on.
 constexpr Duration kEmptyGroupPoll = 50ms;
 
-// Each round waits for one array, and then looks at all again: a step may have been withdrawn from
-// another meanwhile, or the group replaced.
+// A listing says what is wrong or lacking where the nodes give no word. Then each round waits for
+// one array, and looks at all again: a step may have been withdrawn from another meanwhile, or the
+// group replaced.
 Task<Status> AwaitGroupStep(Client& client, const std::string& group, const std::string& dim,
                             std::int64_t step, Duration timeout) {
   const MonotonicTime until = Now() + timeout;
   for (;;) {
+    UPWELL_CO_LET(is_published, co_await AwaitGroupAtNodes(client, group, dim, step, until));
+    if (is_published) co_return Status();
     UPWELL_CO_LET(listing, co_await List(client, group));
     const auto steps = GroupSteps::Of(listing, dim);
     if (!steps.ok() && steps.code() != Code::kNotFound) co_return steps.status();

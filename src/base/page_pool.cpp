@@ -119,9 +119,9 @@ bool PagePool::Map(std::int64_t size_bytes) {
 
 // Returning less than a huge page would break one up.
 std::int64_t PagePool::ExcessBytes() const {
-  std::int64_t kept_bytes = std::max(kLeastSpareLimitBytes, used_bytes_ / kSpareDivisor);
-  if (limit_bytes_)
-    kept_bytes = std::clamp<std::int64_t>(*limit_bytes_ - used_bytes_, 0, kept_bytes);
+  const std::int64_t kept_bytes =
+      limit_bytes_ ? std::max<std::int64_t>(*limit_bytes_ - used_bytes_, 0)
+                   : std::max(kLeastSpareLimitBytes, used_bytes_ / kSpareDivisor);
   const std::int64_t excess_bytes = spare_.size_bytes() - kept_bytes;
   return excess_bytes >= kHugePageBytes ? excess_bytes : 0;
 }

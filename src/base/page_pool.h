@@ -22,7 +22,7 @@ class PagePool {
  public:
   static constexpr std::int64_t kPageBytes = 4 * kKiB;
   static constexpr std::int64_t kHugePageBytes = 2 * kMiB;
-  // Spares are kept up to this size, or up to a quarter of the buffers in use.
+  // Until `LimitGrowth`, spares are kept up to this size, or up to a quarter of the buffers in use.
   static constexpr std::int64_t kLeastSpareLimitBytes = 64 * kMiB;
 
   PagePool() = default;

@@ -25,7 +25,8 @@ std::string_view CodeName(Code code) {
                                                                   "version gone",
                                                                   "outdated",
                                                                   "trimmed",
-                                                                  "other cluster"});
+                                                                  "other cluster",
+                                                                  "quota exceeded"});
   const auto index = static_cast<std::size_t>(code);
   return index < kNames.size() ? kNames[index] : "unknown error";
 }

@@ -50,6 +50,7 @@ Task<Status> BackUpWith(HostRuntime& runtime, Client& client, const Arguments& a
       .read_unix_s = [] { return absl::ToUnixSeconds(absl::Now()); },
       .quick = arguments.contains("quick"),
       .if_damaged = arguments.contains("allow_missing") ? IfDamaged::kGoOn : IfDamaged::kFail,
+      .place = AbsolutePlace(arguments.at("dest")),
       .on_progress = [&](std::int64_t done,
                          std::int64_t all) { progress.Show("copying", done, all); },
       .on_wait = [&] { progress.Show("waiting for the lock of an earlier backup"); }};

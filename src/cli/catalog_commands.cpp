@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/declared_text.h"
 #include "cli/moment_option.h"
+#include "cli/room_commands.h"
 #include "cli/target.h"
 #include "cli/value_text.h"
 #include "client/catalog/admin.h"
@@ -11,6 +12,7 @@
 #include "node/operator/inspect_methods.h"
 #include "report/json.h"
 #include "report/table.h"
+#include "wire/usage_methods.h"
 
 namespace upwell {
 namespace {
@@ -44,7 +46,7 @@ Task<Status> AskSizes(Client& client, const pb::SizesRequest& request, Stored& s
   UPWELL_CO_TRY(co_await client.Connect());
   std::int64_t shards = 0;
   for (const auto& reply :
-       co_await AskAllNodes<SizesMethod>(client, request, kLongestSizing + 1s)) {
+       co_await AskAllNodes<SizesMethod>(client, request, kLongestCounting + 1s)) {
     if (!reply.ok() || reply->message.bytes_size() != request.arrays_size()) continue;
     shards += reply->message.whole_shards();
     for (int i = 0; i < request.arrays_size(); ++i) {
@@ -252,6 +254,8 @@ std::vector<Command> CatalogCommands() {
                       DryRunOption(),
                       json},
                      Snapshots),
+      UsageCommand(),
+      QuotaCommand(),
   };
 }
 

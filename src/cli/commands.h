@@ -22,6 +22,7 @@ std::vector<Command> UserCommands();     // Say who may use it.
 std::vector<Command> WarmCommands();     // Fill its caches.
 std::vector<Command> RecoverCommands();  // Reopen its archive.
 std::vector<Command> BackupCommands();   // Copy its archive.
+std::vector<Command> StandbyCommands();  // Keep a second site current.
 std::vector<Command> ViewCommands();     // Read its archive while it is stopped.
 std::vector<Command> BenchCommands();    // Replay workloads.
 

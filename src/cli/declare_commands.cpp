@@ -21,7 +21,13 @@ Status Declare(const Cluster& cluster, const Arguments& arguments, Edit edit) {
 
 Status SetSteps(const Cluster& cluster, const Arguments& arguments) {
   UPWELL_LET(group, ListNamed(cluster, arguments));
-  return Declare(cluster, arguments, edit::SetSteps{group.reference, arguments.at("dim")});
+  const std::string& dim = arguments.at("dim");
+  if (!arguments.contains("every"))
+    return Declare(cluster, arguments, edit::SetSteps{group.reference, dim});
+  const std::string& every = arguments.at("every");
+  UPWELL_LET(interval, Blame("--every", ParseDuration(every == "none" ? "0" : every)));
+  UPWELL_LET(plan, PlanSteps(cluster, group.reference, dim, interval));
+  return cluster.Commit(plan).status();
 }
 
 Status SetMembers(const Cluster& cluster, const Arguments& arguments) {
@@ -63,9 +69,13 @@ Status Finish(const Cluster& cluster, const Arguments& arguments) {
 std::vector<Command> DeclareCommands() {
   const Option group = {"NAME", "A group", Option::kRequired};
   return {
-      ClusterCommand("set-steps", "Name the dimension of a group's steps, if it is not time",
-                     "upwell set-steps control step",
-                     {group, {"DIM", "The dimension", Option::kRequired}}, SetSteps),
+      ClusterCommand(
+          "set-steps", "Name the dimension of a group's steps, and their interval",
+          "upwell set-steps ocean time --every 6h",
+          {group,
+           {"DIM", "The dimension", Option::kRequired},
+           {"--every", "The time between steps, so that a late one finds its place kept, or none"}},
+          SetSteps),
       ClusterCommand(
           "set-members", "Say which inner groups a group's calls cover, and list them",
           "upwell set-members ensemble --members 'm*' --members control",

@@ -93,6 +93,11 @@ void AddDeclarations(const Listing& listing, Json& json, Table& table) {
     json["steps"] = declared.steps;
     table.push_back({"Declared steps", declared.steps});
   }
+  for (const auto& [dim, interval] : declared.intervals) {
+    const double seconds = std::chrono::duration<double>(interval).count();
+    json["intervals_s"][dim] = seconds;
+    table.push_back({"Interval", fmt::format("{:.12g} s along {}", seconds, dim)});
+  }
   if (declared.finished) table.push_back({"As a cycle", "finished"});
   AddMembers(listing, declared, json, table);
   AddWindow(listing, declared, json, table);

@@ -16,13 +16,18 @@ Status Print(const Result<std::string>& addresses) {
 Status Up(Arguments arguments) {
   if (arguments.contains("at") && !arguments.contains("from"))
     return Error(Code::kInvalidArgument, "--at goes with --from");
+  if (arguments.contains("take_over") &&
+      (arguments.contains("from") || !arguments.contains("archive")))
+    return Error(Code::kInvalidArgument,
+                 "--take-over needs --archive, and does not go with --from");
   LocalCluster cluster(arguments.extract("dir").mapped());
-  if (!arguments.contains("from")) return Print(cluster.Up(arguments));
+  if (!arguments.contains("from") && !arguments.contains("take_over"))
+    return Print(cluster.Up(arguments));
   const auto seed = [&]() -> Status {
     UPWELL_LET(runtime, HostRuntime::Create());
     UPWELL_LET(setup, ReadNodeSetup({{"config", cluster.ConfigPath()}, {"dir", "."}}));
     const auto recovery = runtime->Run(SeedLog(*runtime, setup, arguments, RecoveredNodes::kNew));
-    if (recovery.ok()) fmt::print(stderr, "{}", ToString(*recovery));
+    if (recovery.ok()) fmt::print(stderr, "{}", *recovery);
     return recovery.status();
   };
   const auto seeded = [&]() -> Status {
@@ -41,7 +46,10 @@ std::vector<Command> LocalCommands() {
   std::vector<Option> up_options = UpOptions();
   up_options.insert(
       up_options.begin(),
-      {dir, {"--from", "Start a new cluster with a copy of this backup"}, MomentOption()});
+      {dir,
+       {"--from", "Start a new cluster with a copy of this backup"},
+       MomentOption(),
+       {"--take-over", "Start a new cluster on the standby that --archive names", Option::kFlag}});
   return {
       {"up", "Start a cluster on this machine, or what is missing from it, and print its addresses",
        "export UPWELL_CLUSTER=$(upwell up --dir ~/cluster --nodes 8 --memory 256MiB --disk 2GiB)",

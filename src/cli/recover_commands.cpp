@@ -37,7 +37,7 @@ Task<Status> SeedAndReport(HostRuntime& runtime, const NodeSetup& setup,
   const auto recovery = co_await SeedLog(runtime, setup, arguments, RecoveredNodes::kSame);
   UPWELL_CO_TRY(recovery);
   std::ignore = co_await EndSeeding(runtime, setup);
-  fmt::print("{}", ToString(*recovery));
+  fmt::print("{}", *recovery);
   co_return Status();
 }
 
@@ -82,6 +82,11 @@ Status Recover(const Arguments& arguments) {
     return Error(Code::kInvalidArgument, "--at goes with --from");
   if (arguments.contains("from_etcd") && arguments.count("from") + arguments.count("losses") > 0)
     return Error(Code::kInvalidArgument, "--from-etcd goes with neither --from nor --losses");
+  if (arguments.contains("take_over") &&
+      arguments.count("from") + arguments.count("from_etcd") + arguments.count("losses") > 0) {
+    return Error(Code::kInvalidArgument,
+                 "--take-over goes with none of --from, --from-etcd and --losses");
+  }
   UPWELL_LET(created, HostRuntime::Create());
   HostRuntime& runtime = *created;
   if (arguments.contains("dir")) return RecoverLocal(runtime, arguments);
@@ -107,6 +112,9 @@ std::vector<Command> RecoverCommands() {
         {"--from-etcd", "Take the log from this directory of a surviving member, not the archive"},
         {"--from", "First copy this backup into the archive, which must be empty"},
         MomentOption(),
+        {"--take-over",
+         "The archive is a standby. Cut the first site off from it, and copy nothing",
+         Option::kFlag},
         // Reopens what is left, but gives up chunks that might yet return. For when they cannot.
         {"--allow-missing", "Go on although the archive lacks objects; their chunks are lost",
          Option::kFlag},

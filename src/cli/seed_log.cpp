@@ -4,6 +4,7 @@
 #include "node/member/own_etcd.h"
 #include "recovery/backup.h"
 #include "recovery/restoring_copy.h"
+#include "recovery/take_over.h"
 #include "report/progress.h"
 
 namespace upwell {
@@ -24,11 +25,16 @@ Task<Status> AwaitEmptyLog(LogStore& log) {
   co_return empty;
 }
 
-Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
-                               const Arguments& arguments, RecoveredNodes nodes) {
+Task<Result<std::string>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
+                                  const Arguments& arguments, RecoveredNodes nodes) {
   UPWELL_CO_LET(stores, OpenSharedStores(runtime, setup));
   const auto if_damaged = arguments.contains("allow_missing") ? IfDamaged::kGoOn : IfDamaged::kFail;
   UPWELL_CO_TRY(co_await AwaitEmptyLog(*stores.log));
+  if (arguments.contains("take_over")) {
+    UPWELL_CO_LET(taken,
+                  co_await TakeStandbyOver(runtime, *stores.log, *stores.archive, if_damaged));
+    co_return ToString(taken);
+  }
   if (arguments.contains("from")) {
     UPWELL_CO_LET(backup, Blame("--from", co_await OpenMoment(runtime, arguments, "from")));
     const Progress progress;
@@ -47,7 +53,9 @@ Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
     UPWELL_CO_TRY(Blame("--from", copied));
   }
   UPWELL_CO_TRY(co_await CheckIsNoBackup(*stores.archive));
-  co_return co_await RecoverLog(runtime, *stores.log, *stores.archive, if_damaged, nodes);
+  UPWELL_CO_LET(recovery,
+                co_await RecoverLog(runtime, *stores.log, *stores.archive, if_damaged, nodes));
+  co_return ToString(recovery);
 }
 
 Task<Status> EndSeeding(HostRuntime& runtime, const NodeSetup& setup) {

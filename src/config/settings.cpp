@@ -12,12 +12,12 @@
 #include "config/quantity.h"
 #include "host/address.h"
 #include "host/paths.h"
+#include "log/state/state.h"
 
 namespace upwell {
 namespace {
 
 constexpr std::int64_t kMaxNodes = 4096;
-constexpr std::int64_t kMaxShards = 65536;
 constexpr std::int64_t kLeastRateBytesPerS = 10 * kKiB;
 constexpr Duration kLongestDuration = 365 * 24h;
 
@@ -146,7 +146,7 @@ std::span<const Setting> AllSettings() {
       {"archive", kFounding, "A directory that all nodes share, or s3://BUCKET/PREFIX",
        UPWELL_PARSE(archive, Text(text))},
       {"shards", kFounding,
-       "How many shards there are (8 for each first node, and at least 64 unless on S3)",
+       "How many shards there are at first (8 for each first node, and at least 64 unless on S3)",
        UPWELL_PARSE(node.shards, ParseInteger(text, 1, kMaxShards))},
       {"copies", kFounding, "Copies of each shard: 2 outlast any one failure, and 3 any two (2)",
        UPWELL_PARSE(node.copies, ParseInteger(text, kFewestCopies, kMostCopies))},

@@ -11,29 +11,30 @@
 namespace upwell {
 namespace {
 
-constexpr const char* kTimeToHash = "--command-timeout=20s";
-constexpr const char* kTimeToGlance = "--command-timeout=5s";  // A member may be paused.
+constexpr Duration kTimeToHash = 20s;
+constexpr Duration kTimeToGlance = 5s;  // A member may be paused.
 
 // Raft cannot tell two histories apart that went on from one copy, or began with one `--found`.
 // Nor does it notice damage to a member's database.
 Result<bool> HaveSameKeys(const EtcdEnsemble& ensemble, int one, int other) {
-  const EtcdEnsemble::Words hash = {"endpoint", "hashkv", "-w=json", kTimeToHash};
-  UPWELL_LET(first, ensemble.Control({one}, hash));
+  const auto hash_of = [&](int member, std::int64_t revision) -> Result<etcd::KeyHash> {
+    UPWELL_LET(hashes, ensemble.Ask({member}, kTimeToHash).Hashes(revision));
+    return std::move(hashes.front());
+  };
+  UPWELL_LET(first, hash_of(one, 0));
   UPWELL_TRY(ensemble.Write({other}));
-  EtcdEnsemble::Words at_revision = hash;
-  at_revision.push_back(fmt::format("--rev={}", JsonNumber(first, "revision")));
-  Result<std::string> second = ensemble.Control({other}, at_revision);
+  Result<etcd::KeyHash> second = hash_of(other, first.header().revision());
   // A revision that has been compacted cannot be named, even if it is the newest.
   const bool named = second.ok();
-  if (!named) second = ensemble.Control({other}, hash);
+  if (!named) second = hash_of(other, 0);
   UPWELL_TRY(second);
-  if (JsonNumber(first, "hash") == JsonNumber(*second, "hash")) return true;
+  if (first.hash() == second->hash()) return true;
   UPWELL_TRY(ensemble.Write({one}));
-  UPWELL_LET(later, ensemble.Control({one}, hash));
-  if (JsonNumber(later, "compact_revision") != JsonNumber(first, "compact_revision"))
+  UPWELL_LET(later, hash_of(one, 0));
+  if (later.compacted_revision() != first.compacted_revision())
     return Status(Code::kUnavailable, "a compaction came between the hashes");
-  if (const std::uint64_t theirs = JsonNumber(*second, "revision");
-      !named && JsonNumber(first, "revision") < theirs && theirs <= JsonNumber(later, "revision"))
+  if (const std::int64_t theirs = second->header().revision();
+      !named && first.header().revision() < theirs && theirs <= later.header().revision())
     return Status(Code::kUnavailable, "a write came between the hashes");
   return false;
 }
@@ -103,22 +104,22 @@ Result<bool> IsOutvoted(const EtcdEnsemble& ensemble, int member, const std::vec
 std::optional<int> FindOutvoted(EtcdEnsemble& ensemble, std::vector<int> members,
                                 const std::string& prefix) {
   const auto is_silent = [&](int member) {
-    if (ensemble.Control({member}, {"endpoint", "status", kTimeToGlance}).ok()) return false;
+    if (ensemble.Ask({member}, kTimeToGlance).Statuses().ok()) return false;
     spdlog::warn("the etcd member at {} does not answer, so its keys are not compared",
                  ensemble.ClientAddress(member));
     return true;
   };
   std::optional<int> found;
   const auto look = [&]() -> Status {
-    auto all = ensemble.Control(members, {"endpoint", "hashkv", "-w=json", kTimeToGlance});
+    auto all = ensemble.Ask(members, kTimeToGlance).Hashes();
     if (!all.ok()) {
       std::erase_if(members, is_silent);
       if (members.size() <= MajorityOf(ensemble.size())) return {};
-      all = ensemble.Control(members, {"endpoint", "hashkv", "-w=json", kTimeToHash});
+      all = ensemble.Ask(members, kTimeToHash).Hashes();
     }
     UPWELL_TRY(all);
-    const std::vector<std::uint64_t> hashes = JsonNumbers(*all, "hash");
-    if (std::ranges::adjacent_find(hashes, std::not_equal_to()) == hashes.end()) return {};
+    if (std::ranges::adjacent_find(*all, std::not_equal_to(), &etcd::KeyHash::hash) == all->end())
+      return {};
     Status unheard;
     for (const int member : members) {
       std::vector<int> others = members;
@@ -140,28 +141,33 @@ std::optional<int> FindOutvoted(EtcdEnsemble& ensemble, std::vector<int> members
 // A member that is only slow must not be blamed. But one that has applied a put has a new revision.
 bool SkipsEntries(const EtcdEnsemble& ensemble, int member, const std::vector<int>& others) {
   const auto status_of = [&](int asked) {
-    const auto status = ensemble.Control({asked}, {"endpoint", "status", "-w=json"});
-    return status.ok() ? *status : std::string();
+    const auto status = ensemble.StatusOf(asked);
+    return status.ok() ? *status : etcd::MemberStatus();
   };
-  const std::string before = status_of(member);
-  if (JsonNumber(before, "leader") == 0) return false;
+  const etcd::MemberStatus before = status_of(member);
+  if (before.leader() == 0) return false;
   for (const int other : others) {
-    if (other == member || !ensemble.Control({other}, {"put", kProbeKey, "-"}).ok()) continue;
-    const std::uint64_t put_by = JsonNumber(status_of(other), "raftIndex");
+    if (other == member || !ensemble.Ask({other}).Put(kProbeKey, "-").ok()) continue;
+    const std::uint64_t put_by = status_of(other).committed_index();
     std::ignore = ensemble.Write({other});
-    return put_by > 0 && JsonNumber(status_of(member), "raftAppliedIndex") >= put_by &&
-           JsonNumber(status_of(member), "revision") == JsonNumber(before, "revision");
+    return put_by > 0 && status_of(member).applied_index() >= put_by &&
+           status_of(member).header().revision() == before.header().revision();
   }
   return false;
 }
 
 Status MoveLeadOffDamage(const EtcdEnsemble& ensemble, const std::vector<int>& members,
                          const std::string& prefix, std::optional<int> only) {
-  const auto states = ensemble.Control(members, {"endpoint", "status", "-w=json", kTimeToGlance});
+  const auto states = ensemble.Ask(members, kTimeToGlance).Statuses();
   if (!states.ok()) return {};
-  const std::vector<std::uint64_t> ids = JsonNumbers(*states, "member_id");
-  const auto leads = std::ranges::find(ids, JsonNumber(*states, "leader"));
-  if (ids.size() != members.size() || leads == ids.end()) return {};
+  std::vector<std::uint64_t> ids;
+  std::uint64_t leader_id = 0;
+  for (const etcd::MemberStatus& state : *states) {
+    ids.push_back(state.header().member());
+    if (leader_id == 0) leader_id = state.leader();
+  }
+  const auto leads = std::ranges::find(ids, leader_id);
+  if (leads == ids.end()) return {};
   const int leader = members[leads - ids.begin()];
   const auto is_found = [&](int member, bool sound) {
     const Result<bool> found = HasSoundLog(ensemble, member, prefix);
@@ -172,7 +178,7 @@ Status MoveLeadOffDamage(const EtcdEnsemble& ensemble, const std::vector<int>& m
                ensemble.ClientAddress(leader));
   for (std::size_t i = 0; i < members.size(); ++i) {
     if (members[i] != leader && is_found(members[i], /*sound=*/true))
-      return ensemble.Control(members, {"move-leader", fmt::format("{:x}", ids[i])}).status();
+      return ensemble.Ask(members).MoveLeader(ids[i]);
   }
   return {};
 }

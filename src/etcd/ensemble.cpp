@@ -1,12 +1,11 @@
 #include "etcd/ensemble.h"
 
-#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <fmt/ranges.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <regex>
 #include <thread>
 
 #include "base/status.h"
@@ -14,13 +13,14 @@
 #include "etcd/programs.h"
 #include "host/address.h"
 #include "host/posix.h"
-#include "os/process.h"
 
 namespace upwell {
 namespace {
 
+using Words = std::vector<std::string>;
+
 constexpr Duration kPatience = 90s;
-// Short at first, because etcdctl that finds a port closed waits a second before it tries again.
+// Short at first, because etcd drops a request that comes amid an election.
 constexpr Duration kFirstCallTimeout = 300ms;
 constexpr Duration kLongestCallTimeout = 5s;
 // Members reach each other directly, whatever web proxy the site sets. Go reads this spelling
@@ -48,20 +48,6 @@ Result<HeldAddress> HoldLoopbackAddress() {
   const int reuse = 1;
   setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
   return HeldAddress{fmt::format("127.0.0.1:{}", ntohs(address.sin_port)), std::move(probe)};
-}
-
-std::vector<std::uint64_t> JsonNumbers(const std::string& output, std::string_view name) {
-  const std::regex pattern(fmt::format(R"("{}":(\d+))", name));
-  std::vector<std::uint64_t> numbers;
-  for (std::sregex_iterator found(output.begin(), output.end(), pattern), end; found != end;
-       ++found)
-    numbers.push_back(std::stoull((*found)[1]));
-  return numbers;
-}
-
-std::uint64_t JsonNumber(const std::string& output, std::string_view name) {
-  const std::vector<std::uint64_t> numbers = JsonNumbers(output, name);
-  return numbers.empty() ? 0 : numbers.front();
 }
 
 std::string EtcdEnsemble::NameOf(int member) { return fmt::format("etcd-{}", member + 1); }
@@ -128,15 +114,16 @@ Result<std::vector<std::string>> EtcdEnsemble::Command(int member,
   return command;
 }
 
-Result<std::string> EtcdEnsemble::Control(const std::vector<int>& members, Words words) const {
-  UPWELL_LET(etcd, FindEtcd());
-  Words urls;
-  for (const int member : members) urls.push_back(Url(members_[member].client));
-  words.insert(words.begin(),
-               {kNoProxy, etcd.control, "--cacert", tls_.authority, "--cert", tls_.certificate,
-                "--key", tls_.key, fmt::format("--command-timeout={}s", Seconds(call_timeout_)),
-                "--endpoints", fmt::to_string(fmt::join(urls, ","))});
-  return RunProgram(words);
+EtcdCalls EtcdEnsemble::Ask(const std::vector<int>& members,
+                            std::optional<Duration> timeout) const {
+  Words addresses;
+  for (const int member : members) addresses.push_back(members_[member].client);
+  return {std::move(addresses), tls_, timeout.value_or(call_timeout_)};
+}
+
+Result<etcd::MemberStatus> EtcdEnsemble::StatusOf(int member) const {
+  UPWELL_LET(statuses, Ask({member}).Statuses());
+  return std::move(statuses.front());
 }
 
 Status EtcdEnsemble::Retry(const Watch& watch, const std::function<Status()>& attempt) {
@@ -147,7 +134,7 @@ Status EtcdEnsemble::Retry(const Watch& watch, const std::function<Status()>& at
     if (status.code() != Code::kUnavailable) return status;
     UPWELL_TRY(watch());
     if (std::chrono::steady_clock::now() > deadline) {
-      return Error(Code::kTimedOut, "etcd does not answer; see its logs. etcdctl says: {}",
+      return Error(Code::kTimedOut, "etcd does not answer; see its logs. The last try: {}",
                    status.message());
     }
     std::this_thread::sleep_for(50ms);
@@ -157,7 +144,7 @@ Status EtcdEnsemble::Retry(const Watch& watch, const std::function<Status()>& at
 
 // Deleting a key that does not exist goes through Raft like any write, even if etcd is full.
 Status EtcdEnsemble::Write(const std::vector<int>& members) const {
-  return Control(members, {"del", kProbeKey}).status();
+  return Ask(members).Erase(kProbeKey);
 }
 
 Status EtcdEnsemble::AwaitWrite(const std::vector<int>& members, const Watch& watch) {
@@ -166,14 +153,11 @@ Status EtcdEnsemble::AwaitWrite(const std::vector<int>& members, const Watch& wa
 
 Result<std::vector<EtcdEnsemble::Identity>> EtcdEnsemble::ListMembers(int asked) const {
   UPWELL_TRY(Write({asked}));  // The list comes from that member's own state, which may lag.
-  UPWELL_LET(list, Control({asked}, {"member", "list"}));
+  UPWELL_LET(list, Ask({asked}).ListMembers());
   std::vector<Identity> listed;
-  for (const auto line : absl::StrSplit(list, '\n')) {
-    // Id, state, name, peer URL, client URL, whether it is a learner.
-    const Words fields = absl::StrSplit(line, ", ");
-    if (fields.size() == 6)
-      listed.push_back(
-          {fields[0], fields[5] == "true", fields[3], fields[2].substr(0, fields[2].find('.'))});
+  for (const etcd::MemberList::Member& one : list.members()) {
+    listed.push_back({one.id(), one.is_learner(), fmt::to_string(fmt::join(one.peer_urls(), ",")),
+                      one.name().substr(0, one.name().find('.'))});
   }
   return listed;
 }
@@ -192,7 +176,7 @@ Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) c
       if (has_place && one.learner && found.name.empty()) found = one;
       continue;
     }
-    if (!has_place || !found.id.empty()) {
+    if (!has_place || found.id != 0) {
       return Error(Code::kInvalidArgument,
                    "the setting `etcd` lacks the member at {}; bring upwell.toml up to date, and "
                    "replace one machine at a time, in its place in the list",
@@ -203,12 +187,12 @@ Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) c
   return found;
 }
 
-Result<std::vector<std::string>> EtcdEnsemble::Predecessors(int member, int asked) const {
+Result<std::vector<std::uint64_t>> EtcdEnsemble::Predecessors(int member, int asked) const {
   UPWELL_LET(listed, ListMembers(asked));
   const auto own = std::ranges::find(listed, PeerUrl(member), &Identity::peer_url);
   if (own == listed.end() || own->learner)
     return Status(Code::kDataLoss, "etcd has removed this member");
-  std::vector<std::string> ids;
+  std::vector<std::uint64_t> ids;
   for (const Identity& one : listed) {
     const auto is_there = [&](const Member& known) { return Url(known.peer) == one.peer_url; };
     if (from_roster_ && std::ranges::none_of(members_, is_there) &&
@@ -238,7 +222,7 @@ Result<std::string> EtcdEnsemble::PresentMembersFlag(int asked, const Watch& wat
   UPWELL_TRY(Retry(watch, [&]() -> Status {
     UPWELL_LET(listed, ListMembers(asked));
     for (const Identity& one : listed) {
-      std::string name = one.id;
+      std::string name = fmt::format("{:x}", one.id);
       for (int member = 0; member < size(); ++member) {
         if (one.peer_url == PeerUrl(member)) name = NameOf(member);
       }

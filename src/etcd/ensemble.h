@@ -3,10 +3,12 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/time.h"
+#include "etcd/calls.h"
 #include "host/credentials.h"
 #include "host/posix.h"
 
@@ -28,12 +30,7 @@ struct HeldAddress {
 };
 Result<HeldAddress> HoldLoopbackAddress();
 
-// The numbers of that name in JSON that etcdctl printed, and the first of them. It leaves out
-// zeros.
-std::vector<std::uint64_t> JsonNumbers(const std::string& output, std::string_view name);
-std::uint64_t JsonNumber(const std::string& output, std::string_view name);
-
-// Members are counted from zero. Talks to them through etcdctl.
+// Members are counted from zero.
 class EtcdEnsemble {
  public:
   struct Member {
@@ -41,7 +38,7 @@ class EtcdEnsemble {
     std::string peer;
   };
   struct Identity {
-    std::string id;  // Empty if etcd has no such member.
+    std::uint64_t id = 0;  // Zero if etcd has no such member.
     bool learner = false;
     std::string peer_url = {};
     std::string name = {};  // Empty for one that was added and never started.
@@ -50,7 +47,6 @@ class EtcdEnsemble {
     std::vector<bool> votes;    // For each member.
     bool has_stranger = false;  // Whether etcd has a member that is none of these.
   };
-  using Words = std::vector<std::string>;
   // Fails once something that a wait depends on has ended, which ends the wait with that failure.
   using Watch = std::function<Status()>;
 
@@ -86,7 +82,7 @@ class EtcdEnsemble {
 
   // Under a roster, those two pass over the predecessors that still vote. This gives the ids of all
   // predecessors, and fails with kDataLoss unless the member itself votes.
-  Result<std::vector<std::string>> Predecessors(int member, int asked) const;
+  Result<std::vector<std::uint64_t>> Predecessors(int member, int asked) const;
 
   Result<std::vector<Identity>> ListMembers(int asked) const;
   Result<Seating> SeatingAt(int asked) const;
@@ -94,8 +90,9 @@ class EtcdEnsemble {
   // For the command of a newcomer, which must name just the members that etcd has now.
   Result<std::string> PresentMembersFlag(int asked, const Watch& watch);
 
-  // Runs etcdctl once, and gives its output.
-  Result<std::string> Control(const std::vector<int>& members, Words words) const;
+  // Without a `timeout`, calls get longer with each attempt of `Retry`.
+  EtcdCalls Ask(const std::vector<int>& members, std::optional<Duration> timeout = {}) const;
+  Result<etcd::MemberStatus> StatusOf(int member) const;
   // Repeats `attempt` while it fails with kUnavailable, for a limited time.
   Status Retry(const Watch& watch, const std::function<Status()>& attempt);
 

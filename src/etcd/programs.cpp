@@ -34,7 +34,7 @@ constexpr auto kFaultsOfVersion = std::to_array<std::string_view>(
     {"invalid downgrade", "cannot be downgraded", "incompatible with current running cluster"});
 
 Status TooOld() {
-  const EtcdPrograms& etcd = *FindEtcd();
+  const EtcdProgram& etcd = *FindEtcd();
   return Error(Code::kIoError,
                "{} is etcd 3.{}, which is older than the one that this cluster runs on; put that "
                "one first on the PATH. Nothing is lost",
@@ -53,14 +53,13 @@ Result<fs::path> Find(std::string_view name) {
     }
   }
   return Error(Code::kNotFound,
-               "{} is not on the PATH; install it with `apt install etcd-server etcd-client` or "
+               "{} is not on the PATH; install it with `apt install etcd-server` or "
                "`conda install -c conda-forge etcd`",
                name);
 }
 
-Result<EtcdPrograms> FindBoth() {
+Result<EtcdProgram> FindKnownEtcd() {
   UPWELL_LET(server, Find("etcd"));
-  UPWELL_LET(control, Find("etcdctl"));
   const auto said = RunProgram({server, "--version"});
   std::smatch version;
   if (!said.ok() ||
@@ -76,13 +75,13 @@ Result<EtcdPrograms> FindBoth() {
                  "on the PATH",
                  server.string(), text, kOldestMinorVersion, kNewestMinorVersion);
   }
-  return EtcdPrograms{server, control, minor, text};
+  return EtcdProgram{server, minor, text};
 }
 
 }  // namespace
 
-const Result<EtcdPrograms>& FindEtcd() {
-  static const Result<EtcdPrograms> found = FindBoth();
+const Result<EtcdProgram>& FindEtcd() {
+  static const Result<EtcdProgram> found = FindKnownEtcd();
   return found;
 }
 
@@ -99,10 +98,10 @@ Status CheckMachineIsFit(const Status& ended) {
                ended.message());
 }
 
-Status CheckNotOlderThan(const std::string& status_json) {
+Status CheckNotOlderThan(const std::string& version) {
   UPWELL_LET(etcd, FindEtcd());
   std::smatch minor;
-  if (!std::regex_search(status_json, minor, std::regex(R"("version":"3\.(\d{1,4})\.)"))) return {};
+  if (!std::regex_search(version, minor, std::regex(R"(^3\.(\d{1,4})\.)"))) return {};
   return etcd.minor_version < std::stoi(minor[1]) ? TooOld() : Status();
 }
 

@@ -19,7 +19,6 @@ namespace upwell {
 namespace {
 
 namespace fs = std::filesystem;
-using Words = EtcdEnsemble::Words;
 
 constexpr Duration kFirstStillTime = 5s;   // It doubles with each try.
 constexpr Duration kTimeForLearner = 15s;  // To open its port, once it has been added.
@@ -63,9 +62,8 @@ class Rejoining {
     UPWELL_TRY(ProtectWrites(log));
     UPWELL_LET(identity, AwaitIdentity());
     UPWELL_LET(term, AwaitTermAfter(0));
-    if (identity.id == fmt::format("{:x}", log.member_id) &&
-        identity.peer_url == ensemble_.PeerUrl(member_) && log.end.term <= term &&
-        log.committed_index <= their_index_) {
+    if (identity.id == log.member_id && identity.peer_url == ensemble_.PeerUrl(member_) &&
+        log.end.term <= term && log.committed_index <= their_index_) {
       // A leader counts on what its followers once had, but a new one asks them.
       UPWELL_TRY(AwaitTermAfter(term));
       UPWELL_TRY(AwaitOthers());
@@ -91,19 +89,20 @@ class Rejoining {
     return {};
   }
 
-  Result<std::string> AwaitValue(int other, const std::string& key) {
-    return AwaitOutput(other, {"get", "--print-value-only", key});
+  // Repeats `call` until it gives an answer.
+  template <typename Call>
+  std::invoke_result_t<Call> Await(Call call) {
+    std::invoke_result_t<Call> answer = Status(Code::kUnavailable, "it has not been asked");
+    UPWELL_TRY(ensemble_.Retry(watch_others_, [&] { return (answer = call()).status(); }));
+    return answer;
   }
 
-  Result<std::string> AwaitOutput(int other, const Words& command) {
-    std::string output;
-    UPWELL_TRY(ensemble_.Retry(watch_others_, [&]() -> Status {
-      UPWELL_LET(said, ensemble_.Control({other}, command));
-      output = std::move(said);
-      return {};
-    }));
-    if (!output.empty()) output.pop_back();  // The end of the line.
-    return output;
+  Result<std::string> AwaitValue(int other, const std::string& key) {
+    return Await([&] { return ensemble_.Ask({other}).Get(key); });
+  }
+
+  Result<Identity> AwaitIdentity() {
+    return Await([&] { return ensemble_.IdentityOf(member_, others_.front()); });
   }
 
   // Any of them may be damaged.
@@ -125,8 +124,8 @@ class Rejoining {
     std::uint64_t own = 0;
     if (absl::SimpleAtoi(head, &theirs) && absl::SimpleAtoi(last->head, &own) &&
         own == theirs + 1) {
-      UPWELL_LET(alarms, AwaitOutput(others_.front(), {"alarm", "list"}));
-      if (last->met_alarm || alarms.find("NOSPACE") != std::string::npos) return {};
+      UPWELL_LET(is_full, Await([&] { return ensemble_.Ask({others_.front()}).IsFull(); }));
+      if (last->met_alarm || is_full) return {};
     }
     // It may have been acknowledged even if this member never heard that it was committed.
     UPWELL_TRY(CopyAside(dir_));
@@ -141,14 +140,14 @@ class Rejoining {
     UPWELL_TRY(ensemble_.Retry(watch_others_, [&]() -> Status {
       std::uint64_t follower = 0;
       for (const int other : others_) {
-        UPWELL_LET(state, ensemble_.Control({other}, {"endpoint", "status", "-w=json"}));
-        term = JsonNumber(state, "raftTerm");
-        their_index_ = JsonNumber(state, "raftIndex");
+        UPWELL_LET(state, ensemble_.StatusOf(other));
+        term = state.term();
+        their_index_ = state.committed_index();
         if (term > past) return {};
-        const std::uint64_t id = JsonNumber(state, "member_id");
-        if (id != JsonNumber(state, "leader")) follower = id;
+        const std::uint64_t id = state.header().member();
+        if (id != state.leader()) follower = id;
       }
-      UPWELL_TRY(ensemble_.Control(others_, {"move-leader", fmt::format("{:x}", follower)}));
+      UPWELL_TRY(ensemble_.Ask(others_).MoveLeader(follower));
       term = past + 1;
       return {};
     }));
@@ -157,29 +156,19 @@ class Rejoining {
 
   // Looks before it acts, since a call that timed out may have taken effect.
   Status ChangeMembers(const EtcdEnsemble::Watch& watch,
-                       const std::function<Words(const Identity&)>& command_for) {
+                       const std::function<Status(const Identity&)>& change) {
     return ensemble_.Retry(watch, [&]() -> Status {
       UPWELL_LET(identity, ensemble_.IdentityOf(member_, others_.front()));
-      const Words command = command_for(identity);
-      return command.empty() ? Status() : ensemble_.Control(others_, command).status();
+      return change(identity);
     });
-  }
-
-  Result<Identity> AwaitIdentity() {
-    Identity identity;
-    UPWELL_TRY(ChangeMembers(watch_others_, [&](const Identity& now) {
-      identity = now;
-      return Words{};
-    }));
-    return identity;
   }
 
   // Without this member, etcd goes by the oldest version among the others.
   Status CheckCanJoinAnew() {
     Status fit;
     for (const int other : others_) {
-      UPWELL_LET(state, AwaitOutput(other, {"endpoint", "status", "-w=json"}));
-      fit = CheckNotOlderThan(state);
+      UPWELL_LET(state, Await([&] { return ensemble_.StatusOf(other); }));
+      fit = CheckNotOlderThan(state.version());
       if (fit.ok()) break;
     }
     return fit;
@@ -207,7 +196,7 @@ class Rejoining {
           return Error(Code::kUnavailable, "{} is joining", address);
         spdlog::warn("removing {} from etcd, since it is gone and keeps others from joining",
                      address);
-        UPWELL_TRY(ensemble_.Control(others_, {"member", "remove", one.id}));
+        UPWELL_TRY(ensemble_.Ask(others_).Remove(one.id));
       }
       return {};
     });
@@ -216,15 +205,14 @@ class Rejoining {
   Status TakeNewIdentity() {
     spdlog::info("{} has no data that it can go on from, so it joins under a new identity",
                  dir_.string());
-    UPWELL_TRY(ChangeMembers(watch_others_, [](const Identity& now) {
-      return now.id.empty() ? Words{} : Words{"member", "remove", now.id};
+    UPWELL_TRY(ChangeMembers(watch_others_, [&](const Identity& now) {
+      return now.id == 0 ? Status() : ensemble_.Ask(others_).Remove(now.id);
     }));
     UPWELL_TRY(MoveAside(dir_));
     UPWELL_TRY(BeginReplacement(dir_));
-    const Words add = {"member", "add", EtcdEnsemble::NameOf(member_), "--learner",
-                       "--peer-urls=" + ensemble_.PeerUrl(member_)};
-    UPWELL_TRY(ChangeMembers(watch_others_,
-                             [&](const Identity& now) { return now.id.empty() ? add : Words{}; }));
+    UPWELL_TRY(ChangeMembers(watch_others_, [&](const Identity& now) {
+      return now.id == 0 ? ensemble_.Ask(others_).AddLearner(ensemble_.PeerUrl(member_)) : Status();
+    }));
     return AwaitOthers();  // The newcomer gives up if the peer that it asks does not know it.
   }
 
@@ -251,9 +239,8 @@ class Rejoining {
   // A newcomer that is slow may itself be taken for dead, and must not remove its own successor.
   Status CheckHasPlace(const EtcdEnsemble::Watch& watch) {
     return ensemble_.Retry(watch, [&]() -> Status {
-      UPWELL_LET(said,
-                 ensemble_.Control({others_.front()}, {"get", "--print-value-only", kRosterKey}));
-      const auto roster = ParseRoster(said.substr(0, said.find('\n') + 1), ensemble_.size());
+      UPWELL_LET(text, ensemble_.Ask({others_.front()}).Get(kRosterKey));
+      const auto roster = ParseRoster(text, ensemble_.size());
       if (!roster || roster->members[member_] == ensemble_.ClientAddress(member_)) return {};
       return {Code::kOutdated, "the members have changed"};
     });
@@ -271,16 +258,15 @@ class Rejoining {
     for (auto changed = fs::file_time_type::min();
          promoted.code() == Code::kTimedOut &&
          std::exchange(changed, LastChange(dir_)) < LastChange(dir_);) {
-      promoted = ChangeMembers(watch, [](const Identity& now) {
-        return now.learner ? Words{"member", "promote", now.id} : Words{};
+      promoted = ChangeMembers(watch, [&](const Identity& now) {
+        return now.learner ? ensemble_.Ask(others_).Promote(now.id) : Status();
       });
     }
     UPWELL_TRY(promoted);
     UPWELL_TRY(ensemble_.Retry(watch, [&]() -> Status {
       UPWELL_LET(ids, ensemble_.Predecessors(member_, others_.front()));
       if (!ids.empty()) UPWELL_TRY(CheckHasPlace(watch));
-      for (const std::string& id : ids)
-        UPWELL_TRY(ensemble_.Control(others_, {"member", "remove", id}));
+      for (const std::uint64_t id : ids) UPWELL_TRY(ensemble_.Ask(others_).Remove(id));
       return {};
     }));
     UPWELL_TRY(EndReplacement(dir_));

@@ -19,8 +19,8 @@ Result<EtcdEnsemble::Seating> AskForSeating(const EtcdEnsemble& ensemble,
                                             const std::vector<int>& running) {
   Status fit(Code::kUnavailable, "no member runs");
   for (const int member : running) {
-    UPWELL_LET(state, ensemble.Control({member}, {"endpoint", "status", "-w=json"}));
-    if (!fit.ok()) fit = CheckNotOlderThan(state);
+    UPWELL_LET(state, ensemble.StatusOf(member));
+    if (!fit.ok()) fit = CheckNotOlderThan(state.version());
   }
   UPWELL_TRY(fit);
   return ensemble.SeatingAt(running.front());

@@ -26,18 +26,18 @@ std::int64_t NoticeInReads(const Forecast& forecast) {
 
 void OwnersAhead::ForEachShard(Box box, auto visit) const {
   if (box.cell_count() == 0) return;
-  for (int dim = 0; dim < layout_.rank; ++dim) {
-    if (layout_.shard_strides[dim] == 0) box[dim] = {0, 1};
+  for (int dim = 0; dim < layout_->rank; ++dim) {
+    if (layout_->shard_strides[dim] == 0) box[dim] = {box[dim].stop - 1, box[dim].stop};
   }
-  const Cuts cuts(layout_, box);
+  const Cuts cuts(*layout_, box);
   for (std::int64_t i = 0; i < std::min(cuts.size(), kMaxTilesPerBox); ++i) {
-    visit(layout_.ShardOf(cuts.ChunkAt(i)));
+    visit(layout_->ShardOf(cuts.ChunkAt(i)));
   }
 }
 
 std::vector<ShardId> OwnersAhead::ShardsToTell(const Forecast& forecast, const Box* reading,
                                                std::span<const std::int64_t> shape) {
-  if (reading != nullptr && KeepsToItsShards(forecast.pattern)) return {};
+  if (reading != nullptr && KeepsToItsShards(forecast.pattern, *reading)) return {};
   // A pattern that was adjusted, but did not fail, is close enough to what the owners have heard.
   if (forecast.pattern != last_.pattern || forecast.next < last_.next) {
     if (forecast.evidence <= last_.evidence) informed_until_.clear();
@@ -65,10 +65,12 @@ std::vector<ShardId> OwnersAhead::ShardsToTell(const Forecast& forecast, const B
   return shards;
 }
 
-bool OwnersAhead::KeepsToItsShards(const Pattern& pattern) const {
+bool OwnersAhead::KeepsToItsShards(const Pattern& pattern, const Box& reading) const {
+  // A sweep comes to other shards with each epoch.
+  if (layout_->EpochOf(reading) != layout_->last_epoch()) return false;
   const auto stays = [&](const Coords& shift) {
-    for (int dim = 0; dim < layout_.rank; ++dim) {
-      if (shift[dim] != 0 && layout_.shard_strides[dim] != 0) return false;
+    for (int dim = 0; dim < layout_->rank; ++dim) {
+      if (shift[dim] != 0 && layout_->shard_strides[dim] != 0) return false;
     }
     return true;
   };

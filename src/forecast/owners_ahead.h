@@ -15,17 +15,18 @@ namespace upwell {
 // soon comes back to each, costs no message. `layout` must outlive it.
 class OwnersAhead {
  public:
-  explicit OwnersAhead(const Layout& layout) : layout_(layout) {}
+  explicit OwnersAhead(const Layout& layout) : layout_(&layout) {}
+  void SetLayout(const Layout& layout) { layout_ = &layout; }
 
   // `reading` is the box whose requests carry the forecast, or null if none do.
   std::vector<ShardId> ShardsToTell(const Forecast& forecast, const Box* reading,
                                     std::span<const std::int64_t> shape);
 
  private:
-  bool KeepsToItsShards(const Pattern& pattern) const;
+  bool KeepsToItsShards(const Pattern& pattern, const Box& reading) const;
   void ForEachShard(Box box, auto visit) const;
 
-  const Layout& layout_;
+  const Layout* layout_;
   Forecast last_;
   std::int64_t checked_until_ = 0;  // An index into the pattern.
   std::int64_t origin_ = 0;         // The read at the pattern's index zero, among all reads.

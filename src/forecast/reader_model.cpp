@@ -59,6 +59,8 @@ ReaderModel::ReaderModel(std::shared_ptr<const Layout> layout)
     : state_(std::make_unique<State>(std::move(layout))) {}
 ReaderModel::~ReaderModel() = default;
 
+void ReaderModel::SetOwners(const Layout& layout) { state_->ahead.SetLayout(layout); }
+
 Hint ReaderModel::BeforeRead(const Box& box, std::span<const std::int64_t> shape,
                              MonotonicTime now) {
   if (box.cell_count() == 0) return {};

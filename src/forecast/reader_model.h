@@ -33,6 +33,9 @@ class ReaderModel {
   explicit ReaderModel(std::shared_ptr<const Layout> layout);
   ~ReaderModel();
 
+  // Hints go to the owners that this layout of the array names. It must outlive the model.
+  void SetOwners(const Layout& layout);
+
   // Call as a read begins. It is on the reader's critical path.
   Hint BeforeRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now);
   void AfterRead(Tier slowest, Duration waited, MonotonicTime now);

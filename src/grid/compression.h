@@ -5,11 +5,11 @@
 
 namespace upwell {
 
-// These give how many of its first bytes now stand for `cells`: all of them, unchanged, unless it
-// saves enough to pay for the work. They require a `scratch` as large as the cells.
-std::size_t PackInPlace(std::span<std::byte> cells, std::int64_t cell_bytes, const Bytes& scratch);
+// These put the smaller form at the start of `out`, which is as large as `cells`, and give its
+// size. That is zero unless it saves enough to pay for the work.
+std::size_t PackPiece(std::span<const std::byte> cells, std::int64_t cell_bytes, std::byte* out);
 // With LZ4, for an array that is not packed.
-std::size_t CompressInPlace(std::span<std::byte> cells, const Bytes& scratch);
+std::size_t CompressPiece(std::span<const std::byte> cells, std::byte* out);
 
 // The piece's cells. `stored` has one of those forms if it has another size. Empty if it is
 // malformed.

@@ -42,47 +42,67 @@ std::int64_t Cuts::CoordAt(int dim, std::int64_t index) const {
   return (box_[dim].start + index * std::max(box_[dim].step, length)) / length;
 }
 
+void Cuts::ForEachLattice(auto visit) const {
+  const std::vector<Epoch>& epochs = layout_.epochs;
+  if (epochs.empty()) return visit(*this, layout_);
+  const int order = layout_.order_dim;
+  const auto start_of = [&](std::size_t epoch) {
+    return epoch < epochs.size() ? epochs[epoch].first_step * layout_.chunk_shape[order]
+                                 : INT64_MAX;
+  };
+  const auto between = [&](std::int64_t low, std::int64_t high) {
+    Box part = box_;
+    part[order] = Clip(box_[order], low, high);
+    return Cuts(layout_, part);
+  };
+  visit(between(0, start_of(0)), layout_);
+  for (std::size_t epoch = 0; epoch < epochs.size(); ++epoch)
+    visit(between(start_of(epoch), start_of(epoch + 1)), epochs[epoch]);
+}
+
 // A shard is a sum with one term for each partition dimension, so the list grows by dimensions.
-void Cuts::AppendShards(std::vector<ShardId>& shards) const {
+void Cuts::AppendShardsOn(const auto& lattice, std::vector<ShardId>& shards) const {
   if (size_ == 0) return;
   const std::size_t first = shards.size();
-  shards.push_back(static_cast<ShardId>(layout_.shard_offset));
+  shards.push_back(static_cast<ShardId>(lattice.shard_offset));
   for (int dim = 0; dim < layout_.rank; ++dim) {
-    if (layout_.shard_strides[dim] == 0) continue;
+    if (lattice.shard_strides[dim] == 0) continue;
     const std::size_t sums = shards.size() - first;
     shards.resize(first + sums * counts_[dim]);
     for (std::int64_t index = counts_[dim] - 1; index >= 0; --index) {
-      const std::int64_t term = layout_.ShardTerm(dim, CoordAt(dim, index));
+      const std::int64_t term = layout_.ShardTerm(lattice, dim, CoordAt(dim, index));
       for (std::size_t i = 0; i < sums; ++i) {
         const std::int64_t sum = Raw(shards[first + i]) + term;
         shards[first + index * sums + i] =
-            static_cast<ShardId>(sum < layout_.shard_count ? sum : sum - layout_.shard_count);
+            static_cast<ShardId>(sum < lattice.shard_count ? sum : sum - lattice.shard_count);
       }
     }
   }
 }
 
 // The chunks lie in rows along the longest dimension, and the shards repeat along a row.
-void Cuts::ForEachIn(ShardId shard, const std::function<void(const ChunkKey&)>& visit) const {
+void Cuts::ForEachOn(const auto& lattice, ShardId shard,
+                     const std::function<void(const ChunkKey&)>& visit) const {
   if (size_ == 0) return;
   const auto along = static_cast<int>(std::ranges::max_element(counts_) - counts_.begin());
   const std::int64_t length = counts_[along];
-  std::int64_t period = layout_.shard_strides[along] == 0 ? 1 : length;
+  std::int64_t period = lattice.shard_strides[along] == 0 ? 1 : length;
   if (box_[along].step <= layout_.chunk_shape[along])
-    period = std::min(period, layout_.shard_count * layout_.slices);
+    period = std::min(period, lattice.shard_count * layout_.slices);
   absl::InlinedVector<std::int64_t, 8> terms(period);
-  for (std::int64_t i = 0; i < period; ++i) terms[i] = layout_.ShardTerm(along, CoordAt(along, i));
+  for (std::int64_t i = 0; i < period; ++i)
+    terms[i] = layout_.ShardTerm(lattice, along, CoordAt(along, i));
   for (std::int64_t row = 0; row < size_ / length; ++row) {
     Coords coords{};
-    std::int64_t sum = layout_.shard_offset;
+    std::int64_t sum = lattice.shard_offset;
     std::int64_t rest = row;
     for (int dim = layout_.rank - 1; dim >= 0; --dim) {
       if (dim == along) continue;
       coords[dim] = CoordAt(dim, rest % counts_[dim]);
       rest /= counts_[dim];
-      sum += layout_.ShardTerm(dim, coords[dim]);
+      sum += layout_.ShardTerm(lattice, dim, coords[dim]);
     }
-    const std::int64_t shards = layout_.shard_count;
+    const std::int64_t shards = lattice.shard_count;
     const std::int64_t wanted =
         Raw(shard) < shards ? (Raw(shard) + shards - sum % shards) % shards : -1;
     for (std::int64_t first = 0; first < period; ++first) {
@@ -93,6 +113,14 @@ void Cuts::ForEachIn(ShardId shard, const std::function<void(const ChunkKey&)>& 
       }
     }
   }
+}
+
+void Cuts::AppendShards(std::vector<ShardId>& shards) const {
+  ForEachLattice([&](const Cuts& part, const auto& on) { part.AppendShardsOn(on, shards); });
+}
+
+void Cuts::ForEachIn(ShardId shard, const std::function<void(const ChunkKey&)>& visit) const {
+  ForEachLattice([&](const Cuts& part, const auto& on) { part.ForEachOn(on, shard, visit); });
 }
 
 ChunkKey Cuts::ChunkAt(std::int64_t ordinal) const {

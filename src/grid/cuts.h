@@ -39,6 +39,12 @@ class Cuts {
  private:
   // The coordinate of the `index`th chunk touched along the dimension.
   std::int64_t CoordAt(int dim, std::int64_t index) const;
+  // Visits the cuts of each part of the box that lies on one lattice, and that lattice.
+  void ForEachLattice(auto visit) const;
+  // These two require that all of the box lies on the lattice.
+  void AppendShardsOn(const auto& lattice, std::vector<ShardId>& shards) const;
+  void ForEachOn(const auto& lattice, ShardId shard,
+                 const std::function<void(const ChunkKey&)>& visit) const;
 
   const Layout& layout_;
   Box box_;

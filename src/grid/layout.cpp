@@ -7,6 +7,15 @@
 #include <vector>
 
 namespace upwell {
+namespace {
+
+// Null if the step comes before them all.
+const Epoch* EpochAt(const std::vector<Epoch>& epochs, std::int64_t step) {
+  const auto after = std::ranges::upper_bound(epochs, step, {}, &Epoch::first_step);
+  return after == epochs.begin() ? nullptr : &*std::prev(after);
+}
+
+}  // namespace
 
 std::string ToString(const ChunkKey& key) {
   return fmt::format("array {} step {} tile {}", Raw(key.array), key.step,
@@ -59,9 +68,19 @@ Box Layout::BoxOf(const ChunkKey& key) const {
 
 ShardId Layout::ShardOf(const ChunkKey& key) const {
   const Coords coords = CoordsOf(key);
-  std::int64_t sum = shard_offset;
-  for (int dim = 0; dim < rank; ++dim) sum += ShardTerm(dim, coords[dim]);
-  return static_cast<ShardId>(sum % shard_count);
+  const auto shard_in = [&](const auto& lattice) {
+    std::int64_t sum = lattice.shard_offset;
+    for (int dim = 0; dim < rank; ++dim) sum += ShardTerm(lattice, dim, coords[dim]);
+    return static_cast<ShardId>(sum % lattice.shard_count);
+  };
+  const Epoch* epoch = EpochAt(epochs, key.step);
+  return epoch != nullptr ? shard_in(*epoch) : shard_in(*this);
+}
+
+Version Layout::EpochOf(const Box& box) const {
+  if (epochs.empty()) return {};
+  const Epoch* epoch = EpochAt(epochs, (box[order_dim].stop - 1) / chunk_shape[order_dim]);
+  return epoch != nullptr ? epoch->since : Version{};
 }
 
 }  // namespace upwell

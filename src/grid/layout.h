@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/ids.h"
 #include "upwell/box.h"
@@ -34,7 +35,17 @@ std::string ToString(const Box& box);
 // Numbers that the stored formats use.
 enum class Codec : std::uint8_t { kNone = 0, kZstd = 1, kLz4 = 2, kZstdOfDifferences = 3 };
 
-// The facts about an array that never change. Its shape does, so it is not here.
+// Other shards for the chunks from one step on, until the next epoch's. See log/state/epochs.h.
+struct Epoch {
+  std::int64_t first_step = 0;  // A `ChunkKey::step`.
+  Version since{};              // The record that began it, which also names it.
+  Coords shard_strides{};       // These three are as in `Layout`.
+  std::int64_t shard_offset = 0;
+  std::int64_t shard_count = 1;
+};
+
+// The facts about an array that never change. Its shape does, so it is not here. A later layout
+// may have more epochs, but gives every chunk that had been written by then the same shard.
 //
 // A chunk's image always has the whole chunk shape, in C order, even at the array's edge. Cells
 // that nobody wrote hold the fill value, so growing an array touches no data.
@@ -54,6 +65,7 @@ struct Layout {
   // A user's chunk that is long in time is stored as this many of these, which share its shard. So
   // the coordinate along the ordering dimension is divided by it first.
   std::int64_t slices = 1;
+  std::vector<Epoch> epochs = {};  // Oldest first, which is also in the order of their steps.
 
   std::int64_t cell_bytes() const { return static_cast<std::int64_t>(fill_value.size()); }
   std::int64_t chunk_bytes() const;
@@ -63,9 +75,18 @@ struct Layout {
   // The cells of the chunk's image, which may reach past the array's edge.
   Box BoxOf(const ChunkKey& key) const;
   ShardId ShardOf(const ChunkKey& key) const;
-  // What a coordinate adds to the shard.
-  std::int64_t ShardTerm(int dim, std::int64_t coord) const {
-    return (dim == order_dim ? coord / slices : coord) * shard_strides[dim] % shard_count;
+  // What a coordinate adds to the shard. The lattice is this layout, or one of its epochs.
+  std::int64_t ShardTerm(const auto& lattice, int dim, std::int64_t coord) const {
+    return (dim == order_dim ? coord / slices : coord) * lattice.shard_strides[dim] %
+           lattice.shard_count;
+  }
+
+  // The name of the newest epoch that the box reaches, or zero. Two layouts of an array that agree
+  // on it give the box's chunks the same shards.
+  Version EpochOf(const Box& box) const;
+  Version last_epoch() const { return epochs.empty() ? Version{} : epochs.back().since; }
+  std::int64_t newest_shard_count() const {
+    return epochs.empty() ? shard_count : epochs.back().shard_count;
   }
 };
 

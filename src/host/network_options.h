@@ -16,7 +16,7 @@ struct NetworkOptions {
   std::int64_t send_rate_bytes_per_s = 0;  // Caps what all connections send. Zero: no cap.
   // From `Credentials`. Refuses to connect to anybody else's loopback port.
   NodeUsers node_users = {};
-  // Makes the buffers for the cells of answers.
+  // Makes the buffers for the cells that come.
   Bytes (*allocate_cells)(std::size_t size) = Bytes::Allocate;
 };
 

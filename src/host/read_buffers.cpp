@@ -7,12 +7,12 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "runtime/disk.h"
 
 namespace upwell {
 namespace {
 
 constexpr std::size_t kHugePageBytes = 2 * kMiB;
-constexpr std::size_t kMaxPooledBytes = ReadBuffers::kPoolBytes / 4;
 
 // Not `aligned_alloc`: conda-forge's jemalloc lacks it, and so would have to free glibc's memory.
 std::byte* AllocatePool() {
@@ -36,7 +36,7 @@ ReadBuffers& ReadBuffers::OfProcess() {
 
 // The lowest room first, so that a lightly used pool has only one page resident.
 Bytes ReadBuffers::Take(std::size_t size) {
-  if (size >= kUnitBytes && size <= kMaxPooledBytes) {
+  if (size >= kUnitBytes && size <= kMostBorrowedReadBytes) {
     const std::size_t count = (size + kUnitBytes - 1) / kUnitBytes;
     const std::size_t end =
         std::clamp(kBuffersOfOneSize * count, kLeastPartBytes / kUnitBytes, taken_.size());

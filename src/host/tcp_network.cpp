@@ -79,9 +79,10 @@ class TcpNetwork final : public Network {
     UPWELL_LET(streams, StreamListener::Open(poller_, address, options_.tls, TlsRequired()));
     mover_.StartServing(poller_);
     return {std::make_unique<TcpListener>(
-        std::move(streams),
-        FramingOptions{
-            .head_room = &head_room_, .capped_link = capped_link_.get(), .mover = &mover_})};
+        std::move(streams), FramingOptions{.head_room = &head_room_,
+                                           .capped_link = capped_link_.get(),
+                                           .mover = &mover_,
+                                           .allocate_cells = options_.allocate_cells})};
   }
 
  private:

@@ -81,9 +81,7 @@ Status LocalEtcd::Found() {
   return ensemble_.Retry([&] { return AllRunning(everyone_); }, [&] { return Report(); });
 }
 
-Status LocalEtcd::Report() const {
-  return ensemble_.Control(everyone_, {"put", ReportKey(0), ""}).status();
-}
+Status LocalEtcd::Report() const { return ensemble_.Ask(everyone_).Put(ReportKey(0), ""); }
 
 bool LocalEtcd::HasQuorumOfDisks() const {
   const auto has_data = [&](int member) {

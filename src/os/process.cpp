@@ -58,9 +58,8 @@ struct Invocation {
       const auto overrides = [&](const std::string& word) {
         return word.starts_with(text.substr(0, text.find('=') + 1));
       };
-      // etcd and etcdctl read their own variables, which would clash with their flags.
-      if (!text.starts_with("ETCD_") && !text.starts_with("ETCDCTL_") &&
-          std::none_of(command.begin(), program, overrides)) {
+      // etcd reads its own variables, which would clash with its flags.
+      if (!text.starts_with("ETCD_") && std::none_of(command.begin(), program, overrides)) {
         environment.emplace_back(text);
       }
     }

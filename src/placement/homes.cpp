@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
 #include "base/check.h"
 #include "placement/partners.h"
+#include "placement/weights.h"
 
 namespace upwell {
 namespace {
@@ -16,19 +18,26 @@ using Homes = std::array<NodeId, kMostCopies>;
 // Fills one of the homes of every shard at a time, keeping what it can.
 class Dealer {
  public:
-  Dealer(const Spacing& spacing, const std::set<NodeId>& nodes, std::vector<Homes>& homes)
-      : spacing_(spacing), homes_(homes), share_(static_cast<int>(homes.size() / nodes.size())) {
+  Dealer(const Spacing& spacing, const std::map<NodeId, std::int64_t>& nodes,
+         std::vector<Homes>& homes, std::size_t founded_shards)
+      : spacing_(spacing), homes_(homes), founded_shards_(founded_shards) {
     nodes_.reserve(nodes.size());
-    for (const NodeId id : nodes)
-      by_id_[id] = &nodes_.emplace_back(Node{id, spacing.MachineOf(id)});
+    for (const auto& [id, per_home] : nodes)
+      by_id_[id] = &nodes_.emplace_back(Node{id, spacing.MachineOf(id), per_home});
+    const auto [least, most] = std::ranges::minmax(nodes | std::views::values);
+    const auto share = static_cast<std::int64_t>(homes.size() / nodes.size());
+    // A large machine may have only small partners, which must not fill up before all others.
+    stranger_burden_ = least * (least == most ? 2 * share + 1 : share / 2);
   }
 
   // Owners bear the reads, so they are levelled first, even where that displaces another home.
   void DealOwners() {
-    Fill();
-    while (LevelOwners(/*spare_seconds=*/true)) {
-    }
-    while (LevelOwners(/*spare_seconds=*/false)) {
+    for (first_ = stop_ = 0; NextGeneration();) {
+      Fill();
+      while (LevelOwners(/*spare_seconds=*/true)) {
+      }
+      while (LevelOwners(/*spare_seconds=*/false)) {
+      }
     }
   }
 
@@ -36,11 +45,14 @@ class Dealer {
   void DealNext() {
     ++rank_;
     sent_.clear();
+    for (Node& node : nodes_) node.load = 0;
     partners_.reset();
     // A third copy makes any two failures harmless, so it goes where it best spreads the work.
     if (rank_ == 1) partners_.emplace(spacing_, SharedShards());
-    Fill();
-    while (Improve()) {
+    for (first_ = stop_ = 0; NextGeneration();) {
+      Fill();
+      while (Improve()) {
+      }
     }
   }
 
@@ -48,9 +60,20 @@ class Dealer {
   struct Node {
     NodeId id{};
     std::size_t machine = 0;
-    int load = 0;  // Its homes of the rank that is being dealt, and of those before.
+    std::int64_t per_home = 1;  // The burden of one.
+    std::int64_t load = 0;      // Its homes up to the rank and the generation that are being dealt.
+
+    std::int64_t BurdenWith(std::int64_t more) const { return (load + more) * per_home; }
   };
-  using Cost = std::pair<int, int>;  // A clash, and a load.
+  using Cost = std::pair<int, std::int64_t>;  // A clash, and a burden.
+
+  // An array lies on the shards that were founded, or on twice as many, and so on. So each of those
+  // sets is levelled in turn, by moving only the shards that the one before lacks.
+  bool NextGeneration() {
+    first_ = stop_;
+    stop_ = std::min(homes_.size(), std::max({founded_shards_, 2 * first_, first_ + 1}));
+    return first_ < stop_;
+  }
 
   Partners::Shared SharedShards() const {
     Partners::Shared shared;
@@ -78,15 +101,15 @@ class Dealer {
 
   // An owner's shards are spread over its partners, so that its readers are if it fails. Other
   // nodes get them only where the partners would have far more than their share.
-  int Burden(std::size_t owners_machine, const Node& node) const {
+  std::int64_t Burden(std::size_t owners_machine, const Node& node) const {
     const bool is_stranger = partners_ && !partners_->Are(owners_machine, node.machine);
-    return 2 * node.load + (is_stranger ? 2 * share_ + 1 : 0);
+    return 2 * node.BurdenWith(1) + (is_stranger ? stranger_burden_ : 0);
   }
 
   Cost CostOf(const Homes& homes, const Node& node) const {
     const auto sent = sent_.find({homes[0], node.id});
-    return {Clash(homes, node.id),
-            Burden(OwnersMachine(homes), node) + (sent == sent_.end() ? 0 : sent->second)};
+    return {Clash(homes, node.id), Burden(OwnersMachine(homes), node) +
+                                       (sent == sent_.end() ? 0 : sent->second * node.per_home)};
   }
 
   std::size_t OwnersMachine(const Homes& homes) const {
@@ -113,10 +136,11 @@ class Dealer {
   }
 
   void Fill() {
-    for (const Homes& homes : homes_) {
-      if (by_id_.contains(homes[rank_])) Count(homes, 1);
+    for (std::size_t shard = first_; shard < stop_; ++shard) {
+      for (std::size_t rank = 0; rank < rank_; ++rank) ++by_id_.at(homes_[shard][rank])->load;
+      if (by_id_.contains(homes_[shard][rank_])) Count(homes_[shard], 1);
     }
-    for (std::size_t shard = 0; shard < homes_.size(); ++shard) {
+    for (std::size_t shard = first_; shard < stop_; ++shard) {
       Homes& homes = homes_[shard];
       if (!by_id_.contains(homes[rank_])) Put(homes, Cheapest(shard, homes));
     }
@@ -126,14 +150,15 @@ class Dealer {
   // is scattered over the lattice.
   bool LevelOwners(bool spare_seconds) {
     constexpr std::size_t kPrime = 104'729;
-    const int most = std::ranges::max(nodes_, {}, &Node::load).load;
+    std::int64_t most = 0;
+    for (const Node& node : nodes_) most = std::max(most, node.BurdenWith(0));
     bool moved = false;
-    for (std::size_t i = 0; i < homes_.size(); ++i) {
-      const std::size_t shard = i * kPrime % homes_.size();
+    for (std::size_t i = 0; i < stop_ - first_; ++i) {
+      const std::size_t shard = first_ + i * kPrime % (stop_ - first_);
       Homes& homes = homes_[shard];
-      if (by_id_.at(homes[0])->load < most) continue;
+      if (by_id_.at(homes[0])->BurdenWith(0) < most) continue;
       const NodeId to = Cheapest(shard, spare_seconds ? homes : Homes{});
-      if (by_id_.at(to)->load + 1 >= most) continue;
+      if (by_id_.at(to)->BurdenWith(1) >= most) continue;
       Count(homes, -1);
       Put(homes, to);
       moved = true;
@@ -144,7 +169,7 @@ class Dealer {
   // Each move lessens a clash, or else a sum of squares, so repeating this comes to an end.
   bool Improve() {
     bool moved = false;
-    for (std::size_t shard = 0; shard < homes_.size(); ++shard) {
+    for (std::size_t shard = first_; shard < stop_; ++shard) {
       Homes& homes = homes_[shard];
       Count(homes, -1);
       const NodeId best = Cheapest(shard, homes);
@@ -160,8 +185,11 @@ class Dealer {
   std::vector<Node> nodes_;
   absl::flat_hash_map<NodeId, Node*> by_id_;
   std::vector<Homes>& homes_;
-  const int share_;       // Of one node, in the homes of one rank.
-  std::size_t rank_ = 0;  // Of the home that is being dealt.
+  const std::size_t founded_shards_;
+  std::size_t first_ = 0;  // These two bound the shards that are being dealt.
+  std::size_t stop_ = 0;
+  std::int64_t stranger_burden_ = 0;
+  std::size_t rank_ = 0;                                      // Of the home that is being dealt.
   absl::flat_hash_map<std::pair<NodeId, NodeId>, int> sent_;  // From an owner to a home.
   std::optional<Partners> partners_;
 };
@@ -175,7 +203,7 @@ pb::Homes PlanHomes(const LogState& state, const std::set<NodeId>& nodes, std::s
   homes.reserve(state.shards.size());
   for (const ShardEntry& shard : state.shards)
     std::ranges::fill(std::span(homes.emplace_back(shard.homes())).subspan(count), NodeId{});
-  Dealer dealer(spacing, nodes, homes);
+  Dealer dealer(spacing, BurdensOfACopy(state, nodes), homes, state.found.shard_count());
   dealer.DealOwners();
   for (std::size_t rank = 1; rank < count; ++rank) dealer.DealNext();
 

@@ -8,7 +8,7 @@
 
 namespace upwell {
 
-// The changes that spread `copies` of each shard evenly over `nodes`, of which there must be two.
+// The changes that spread `copies` of each shard over two or more `nodes`, by their disks' sizes.
 // The homes are on different machines, and in different racks as far as racks are named. With two
 // machines, there is no third home. Only the shards that must move do.
 pb::Homes PlanHomes(const LogState& state, const std::set<NodeId>& nodes, std::size_t copies);

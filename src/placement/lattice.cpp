@@ -74,4 +74,23 @@ std::vector<std::int64_t> ChooseShardStrides(const ArraySpec& spec, std::int64_t
   return strides;
 }
 
+std::vector<std::int64_t> ChooseRowStrides(const ArraySpec& spec, std::int64_t shard_count) {
+  std::vector<std::int64_t> strides(spec.shape.size());
+  std::int64_t stride = 1 % shard_count;
+  const auto add = [&](std::size_t dim) {
+    if (std::ranges::count(spec.partition, spec.dims[dim]) == 0) return;
+    // Once the rows fill all shards alike any stride is even, but zero would stack neighbours.
+    strides[dim] = stride != 0 ? stride : std::min(kNeighbourhood, shard_count - 1);
+    const std::int64_t tiles = (spec.shape[dim] + spec.chunks[dim] - 1) / spec.chunks[dim];
+    stride = strides[dim] * (std::max<std::int64_t>(tiles, 1) % shard_count) % shard_count;
+  };
+  const auto order =
+      static_cast<std::size_t>(std::ranges::find(spec.dims, spec.order) - spec.dims.begin());
+  for (std::size_t dim = spec.shape.size(); dim-- > 0;) {
+    if (dim != order) add(dim);
+  }
+  if (order < spec.shape.size()) add(order);
+  return strides;
+}
+
 }  // namespace upwell

@@ -14,4 +14,8 @@ namespace upwell {
 std::vector<std::int64_t> ChooseShardStrides(const ArraySpec& spec, std::int64_t shard_count,
                                              std::int64_t node_count);
 
+// The same where the homes follow no pattern, as after the cluster has grown. They number the
+// chunks of a step in a row, so no shard gets two more of them than another.
+std::vector<std::int64_t> ChooseRowStrides(const ArraySpec& spec, std::int64_t shard_count);
+
 }  // namespace upwell

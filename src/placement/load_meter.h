@@ -44,6 +44,7 @@ class LoadMeter {
     MonotonicTime crowded_until{};
     double load = 0;  // On all of its holders together.
     std::bitset<256> readers = {};
+    std::bitset<256> steps = {};  // Only for a tile.
   };
 
   // Instead of fading all that it has counted, it weighs later counts more.

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "placement/spacing.h"
+#include "placement/weights.h"
 
 namespace upwell {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 // A node for each copy: the homes, then those that already have the shard, then the least busy.
 // Each is as far from those before it as any usable node.
 std::vector<NodeId> Wanted(const ShardEntry& shard, std::size_t copies, const Spacing& spacing,
+                           const std::map<NodeId, std::int64_t>& burdens,
                            std::map<NodeId, int>& seats_of_usable) {
   std::vector<NodeId> wanted;
   const auto consider = [&](NodeId node) {
@@ -27,7 +29,8 @@ std::vector<NodeId> Wanted(const ShardEntry& shard, std::size_t copies, const Sp
   }
   while (wanted.size() < copies) {
     const auto stand_in = std::ranges::min_element(seats_of_usable, {}, [&](const auto& node) {
-      return std::pair(spacing.Clash(wanted, node.first), node.second);
+      return std::pair(spacing.Clash(wanted, node.first),
+                       (node.second + 1) * burdens.at(node.first));
     });
     ++stand_in->second;
     wanted.push_back(stand_in->first);
@@ -56,11 +59,12 @@ std::vector<pb::Move> PlanMoves(const LogState& state, const std::set<NodeId>& u
   }
   const Spacing spacing(state, usable);
   const std::size_t copies = spacing.RoomFor(state.copies());
+  const std::map<NodeId, std::int64_t> burdens = BurdensOfACopy(state, usable);
   std::vector<pb::Move> moves;
   for (std::uint32_t id = 0; id < state.shards.size(); ++id) {
     const ShardEntry& shard = state.shards[id];
     if (shard.home_owner == NodeId{}) continue;
-    const std::vector<NodeId> wanted = Wanted(shard, copies, spacing, seats);
+    const std::vector<NodeId> wanted = Wanted(shard, copies, spacing, burdens, seats);
     std::size_t serving = 0;
     for (const NodeId node : wanted) {
       const auto machine_of = [&](NodeId any) { return spacing.MachineOf(any); };

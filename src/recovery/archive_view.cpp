@@ -61,6 +61,7 @@ NodeOptions OptionsOfViewer(const std::string& address, const std::string& token
   options.hurry_until = Now() + 250ms;  // The first read waits until the shards have owners.
   // Neither these nor a second layout's builder could store what they found.
   options.limits.parity.enabled = false;
+  options.limits.counts_ahead = false;
   options.scrub_rate_bytes_per_s = 1;
   options.limits.layout_quiet = 24h * 365;
   options.limits.records_since_checkpoint = UINT64_MAX;

@@ -2,15 +2,15 @@
 
 #include <set>
 
-#include "log/state/missed_pieces.h"
 #include "node/archive/archive_names.h"
+#include "node/archive/manifest_copies.h"
 #include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
 #include "recovery/attached_arrays.h"
 #include "recovery/backup_lock.h"
 #include "recovery/cluster_archive.h"
 #include "recovery/moments.h"
-#include "recovery/shard_copier.h"
+#include "recovery/owner_copies.h"
 #include "recovery/whole_images.h"
 
 namespace upwell {
@@ -18,8 +18,16 @@ namespace {
 
 constexpr std::size_t kShardsAtOnce = 8;
 constexpr int kMaxRounds = 4;
+constexpr std::int64_t kMaxHeldBytes = 256 * kMiB;
 
-using Spare = std::function<Task<>(Version)>;  // As `ClusterArchive::Spare`.
+// See `ClusterArchive::Spare`. Here and below, `cluster` is null if the source is a backup.
+Task<> Spare(ClusterArchive* cluster, Version revision) {
+  if (cluster != nullptr) co_await cluster->Spare(revision);
+}
+
+ShardCopier::Rules RulesOf(const BackupOptions& options) {
+  return {options.quick, options.if_damaged == IfDamaged::kGoOn};
+}
 
 struct Point {
   Version taken_at{};
@@ -104,7 +112,8 @@ Task<Status> CheckIsNotBehind(Archive& destination, const Point& point) {
 }
 
 ShardRoot RootIn(const LogState& point, std::size_t shard) {
-  return {static_cast<ShardId>(shard), point.shards[shard].revision, point.shards[shard].root};
+  const auto id = static_cast<ShardId>(shard);
+  return {id, point.shard(id).revision, point.shard(id).root};
 }
 
 // Nothing is deleted that a later point could need, so a backup that pauses here cannot harm one
@@ -166,49 +175,53 @@ Task<Status> MakeRoom(Runtime& runtime, Archive& destination, const Point& point
                            std::bind_front(&ShardCopier::MakeRoomFor, &copier));
 }
 
-Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier,
+Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier, OwnerCopies& owners,
                                const BackupOptions& options) {
-  Backup backup{.version = point.version, .array_count = point.catalog->CountVisibleArrays()};
+  Backup backup;
+  backup.version = point.version;
+  backup.array_count = point.catalog->CountVisibleArrays();
   std::int64_t done = 0;
-  UPWELL_CO_TRY(
-      co_await ForEach(point.shards.size(), kShardsAtOnce, [&](std::size_t i) -> Task<Status> {
-        UPWELL_CO_TRY(co_await copier.Copy(RootIn(point, i), backup));
-        if (options.on_progress) options.on_progress(++done, std::ssize(point.shards));
-        co_return Status();
-      }));
-  backup.copied_bytes = copier.copied_bytes();
+  Semaphore here(kShardsAtOnce);
+  const std::size_t width = std::max(kShardsAtOnce, owners.width());
+  UPWELL_CO_TRY(co_await ForEach(point.shards.size(), width, [&](std::size_t i) -> Task<Status> {
+    if (!co_await owners.Copy(RootIn(point, i), backup)) {
+      const Semaphore::Permit turn = co_await here.Acquire();
+      UPWELL_CO_TRY(co_await copier.Copy(RootIn(point, i), backup));
+    }
+    if (options.on_progress) options.on_progress(++done, std::ssize(point.shards));
+    co_return Status();
+  }));
   backup.attached = ListAttached(*point.catalog);
   co_return backup;
 }
 
-// The cluster mends such holes from its disks, which a backup must be able to do without.
 Status CheckNoWriteIsAwaited(const LogState& point) {
-  const MissedPieces missed(*point.catalog);
-  for (const auto& [key, piece] : point.lost) {
-    const auto array = point.catalog->FindReadable(key.chunk);
-    if (!missed.Awaits(*piece) || array == nullptr) continue;
-    return Error(Code::kUnavailable,
-                 "the archive lacks a write to '{}' that is only on nodes that were down; start "
-                 "them and flush, or add --allow-missing to go on without it",
-                 array->spec.name);
-  }
-  return {};
+  const auto array = FindArrayThatAwaitsWrite(point);
+  if (array == nullptr) return {};
+  return Error(Code::kUnavailable,
+               "the archive lacks a write to '{}' that is only on nodes that were down; start "
+               "them and flush, or add --allow-missing to go on without it",
+               array->spec.name);
 }
 
 // It may go over to a newer point.
-Task<Result<Backup>> CopyAndPublish(Runtime& runtime, Archive& source, const Spare& spare,
+Task<Result<Backup>> CopyAndPublish(Runtime& runtime, Archive& source, ClusterArchive* cluster,
                                     Archive& destination, BackupLock& lock, Point& point,
                                     const BackupOptions& options) {
-  ShardCopier copier(runtime, source, destination, options);
+  Semaphore memory(kMaxHeldBytes);
+  ShardCopier copier(runtime, source, destination, memory, RulesOf(options));
+  OwnerCopies owners(cluster, destination, options.place, lock.name(), RulesOf(options));
   std::set<std::string> earlier_damage;
+  std::int64_t copied_bytes = 0;
   for (int round = 0; round < kMaxRounds; ++round) {
     const std::int64_t made_unix_s = options.read_unix_s ? options.read_unix_s() : 0;
     UPWELL_CO_TRY(co_await CheckIsNotBehind(destination, point));
-    co_await spare(point.taken_at);
-    Result<Backup> backup = co_await CopyPoint(point.state, copier, options);
+    co_await Spare(cluster, point.taken_at);
+    Result<Backup> backup = co_await CopyPoint(point.state, copier, owners, options);
     UPWELL_CO_TRY(backup);
+    copied_bytes = backup->copied_bytes += copied_bytes;
     UPWELL_CO_TRY(co_await CopyManifests(runtime, source, destination, *point.state.catalog,
-                                         options, *backup));
+                                         options.quick, *backup));
     UPWELL_CO_TRY(co_await NoteLostCells(runtime, destination, point.state, backup->damage));
     UPWELL_CO_TRY(co_await lock.Check());
     // A node that restarted may have collected an object. A newer point then does without it, so
@@ -216,7 +229,7 @@ Task<Result<Backup>> CopyAndPublish(Runtime& runtime, Archive& source, const Spa
     const auto is_new = [&](const std::string& line) { return !earlier_damage.contains(line); };
     if (std::ranges::any_of(backup->damage, is_new)) {
       earlier_damage.insert(backup->damage.begin(), backup->damage.end());
-      co_await spare(kLatest);
+      co_await Spare(cluster, kLatest);
       Result<Point> newer = co_await NewestPoint(source);
       UPWELL_CO_TRY(newer);
       if (newer->taken_at != point.taken_at) {
@@ -240,9 +253,9 @@ Task<Result<Backup>> CopyAndPublish(Runtime& runtime, Archive& source, const Spa
 
 // A collection that began before the nodes were asked to spare works from a point no newer than
 // the one that is read afterwards, so it deletes nothing that this one needs.
-Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& spare,
+Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, ClusterArchive* cluster,
                                 Archive& store, BackupLock& lock, const BackupOptions& options) {
-  co_await spare(kLatest);
+  co_await Spare(cluster, kLatest);
   Result<Point> point = co_await NewestPoint(source);
   UPWELL_CO_TRY(point);
   UPWELL_CO_TRY(co_await CheckDestination(store, point->state.found));
@@ -257,21 +270,22 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& 
   }
   Archive& destination = *pinned.archive;
   Result<Backup> backup =
-      co_await CopyAndPublish(runtime, source, spare, destination, lock, *point, options);
+      co_await CopyAndPublish(runtime, source, cluster, destination, lock, *point, options);
   if (backup.code() != Code::kNoSpace) co_return backup;
-  ShardCopier copier(runtime, source, destination, options);
+  Semaphore memory(kMaxHeldBytes);
+  ShardCopier copier(runtime, source, destination, memory, RulesOf(options));
   Status made = co_await MakeRoom(runtime, destination, *point, copier, lock, options.keep);
   if (made.code() != Code::kNoSpace) UPWELL_CO_TRY(made);
-  backup = co_await CopyAndPublish(runtime, source, spare, destination, lock, *point, options);
+  backup = co_await CopyAndPublish(runtime, source, cluster, destination, lock, *point, options);
   if (backup.code() != Code::kNoSpace) co_return backup;
   co_return Error(Code::kNoSpace, "{}; add room to the destination{}", backup.status().message(),
                   options.keep > 1 ? ", or delete its older moments with a smaller --keep" : "");
 }
 
-Task<Result<Backup>> CopyUnderLock(Runtime& runtime, Archive& source, Spare spare,
+Task<Result<Backup>> CopyUnderLock(Runtime& runtime, Archive& source, ClusterArchive* cluster,
                                    Archive& destination, const BackupOptions& options) {
   BackupLock lock(runtime, destination);
-  Result<Backup> backup = co_await CopyNewest(runtime, source, spare, destination, lock, options);
+  Result<Backup> backup = co_await CopyNewest(runtime, source, cluster, destination, lock, options);
   co_await lock.Release();
   co_return backup;
 }
@@ -280,9 +294,8 @@ Task<Result<Backup>> CopyUnderLock(Runtime& runtime, Archive& source, Spare spar
 
 Task<Result<Backup>> BackUp(Client& client, Archive& destination, BackupOptions options) {
   ClusterArchive source(client);
-  Result<Backup> backup = co_await CopyUnderLock(client.runtime(), source,
-                                                 std::bind_front(&ClusterArchive::Spare, &source),
-                                                 destination, options);
+  Result<Backup> backup =
+      co_await CopyUnderLock(client.runtime(), source, &source, destination, options);
   co_await source.Spare(Version{});
   co_return backup;
 }
@@ -291,8 +304,7 @@ Task<Result<Backup>> CopyBackup(Runtime& runtime, Archive& backup, Archive& dest
                                 BackupOptions options) {
   UPWELL_CO_TRY(co_await ReadBackup(backup));
   options.keep = 1;
-  co_return co_await CopyUnderLock(
-      runtime, backup, [](Version) -> Task<> { co_return; }, destination, options);
+  co_return co_await CopyUnderLock(runtime, backup, nullptr, destination, options);
 }
 
 Task<Result<LogState>> ReadBackup(Archive& backup) {

@@ -8,6 +8,7 @@
 #include "client/cluster/client.h"
 #include "log/state/state.h"
 #include "recovery/recovery.h"
+#include "tiers/archive/shard_copier.h"
 
 namespace upwell {
 
@@ -17,18 +18,16 @@ struct BackupOptions {
   // Trusts an object that is in the destination with the right size, instead of reading it again.
   bool quick = false;
   IfDamaged if_damaged = IfDamaged::kFail;
+  // How nodes reach the destination. Each that finds it there copies its own shards.
+  std::string place = {};
   std::function<void(std::int64_t shards_done, std::int64_t shards)> on_progress = {};
   std::function<void()> on_wait = {};  // For the lock of a backup that gives no sign of life.
 };
 
-struct Backup {
+struct Backup : Copied {
   Version version{};  // It has all commits up to this one, and no later one.
   std::size_t array_count = 0;
-  std::int64_t object_count = 0;
-  std::int64_t size_bytes = 0;
-  std::int64_t copied_bytes = 0;
   std::size_t moment_count = 0;
-  std::vector<std::string> damage;    // What neither the archive nor the destination has whole.
   std::vector<std::string> attached;  // The arrays whose source files it does not hold.
   std::string why_unfreed = {};       // Empty unless an I/O error kept it from freeing objects.
 };

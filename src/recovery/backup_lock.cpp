@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "node/archive/markers.h"
+
 namespace upwell {
 namespace {
 
 constexpr std::string_view kLockFolder = "backup/";
-constexpr std::string_view kLockPrefix = "backup/upwell-lock-";
 constexpr Duration kBeatPeriod = 1s;
 // Long enough for a beat to pass the backup's own uploads to a slow destination.
 constexpr Duration kBreakAfter = 20s;
@@ -16,7 +17,7 @@ constexpr Duration kBreakAfter = 20s;
 BackupLock::BackupLock(Runtime& runtime, Archive& destination)
     : runtime_(runtime),
       destination_(destination),
-      name_(fmt::format("{}{:016x}", kLockPrefix, runtime.Random())) {}
+      name_(fmt::format("{}{:016x}", kBackupLockPrefix, runtime.Random())) {}
 
 // Each puts its own lock before it looks for others, so two never both miss each other. If each
 // sees the other, both step back for a random time.
@@ -75,7 +76,7 @@ Task<Result<std::vector<std::string>>> BackupLock::ListLocks(bool own) {
   UPWELL_CO_LET(entries, co_await destination_.List(std::string(kLockFolder)));
   std::vector<std::string> names;
   for (const auto& [name, size_bytes, page] : entries) {
-    if (!name.starts_with(kLockPrefix) || name.starts_with(name_) != own) continue;
+    if (!name.starts_with(kBackupLockPrefix) || name.starts_with(name_) != own) continue;
     if (own || std::ranges::count(entries, name.substr(0, name_.size()), &ObjectEntry::name) > 0) {
       names.push_back(name);
     } else {

@@ -24,6 +24,8 @@ class BackupLock {
   Task<Status> Check();
   Task<> Release();
 
+  const std::string& name() const { return name_; }
+
  private:
   Task<Result<std::vector<std::string>>> ListLocks(bool own);
   Task<Status> Remove(std::vector<std::string> names);

@@ -1,7 +1,9 @@
 #include "recovery/cluster_archive.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include "client/cluster/calls.h"
-#include "node/operator/backup_methods.h"
 
 namespace upwell {
 namespace {
@@ -10,6 +12,13 @@ constexpr Duration kRenewalPeriod = 2s;  // Short, so that a node that restarts 
 constexpr std::size_t kNodesAtOnce = 64;
 
 Status ReadOnly() { return {Code::kPermissionDenied, "only its nodes change a cluster's archive"}; }
+
+std::optional<ShardId> ShardOfName(const std::string& name) {
+  const std::vector<std::string> parts = absl::StrSplit(name, '/');
+  std::uint32_t shard = 0;
+  if (parts.size() != 3 || !absl::SimpleAtoi(parts[1], &shard)) return std::nullopt;
+  return ShardId{shard};
+}
 
 }  // namespace
 
@@ -23,6 +32,28 @@ Task<Status> ClusterArchive::Put(std::string /*name*/, std::vector<Bytes> /*part
 
 Task<Status> ClusterArchive::Remove(std::string /*name*/) { co_return ReadOnly(); }
 
+std::optional<ClusterMap::Node> ClusterArchive::OwnerOf(ShardId shard) const {
+  const auto map = client_.view().map();
+  if (Raw(shard) >= map->shard_count()) return std::nullopt;
+  for (const ClusterMap::Member& member : map->WriteSet(shard)) {
+    if (member.role == pb::ROLE_SERVING) return *map->Find(member.node);
+  }
+  return std::nullopt;
+}
+
+Task<Result<pb::ReadObjectResponse>> ClusterArchive::Read(const pb::ReadObjectRequest& request) {
+  const std::optional<ShardId> shard = ShardOfName(request.name());
+  if (const auto owner = shard ? OwnerOf(*shard) : std::nullopt) {
+    const Retry retry(client_);
+    auto reply =
+        co_await Unless(client_.caller().Call<ReadObjectMethod>(owner->address(), request, kNever),
+                        retry, kSilence, [&] { return IsLost(client_, *owner, /*tries=*/0); });
+    if (reply && reply->ok()) co_return std::move((*reply)->message);
+    if (reply && !MayPass(reply->code())) co_return reply->status();
+  }
+  co_return co_await AskAnyNode<ReadObjectMethod>(client_, request, "read the archive");
+}
+
 Task<Result<Bytes>> ClusterArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {
   std::vector<Bytes> parts;
   pb::ReadObjectRequest request;
@@ -30,8 +61,7 @@ Task<Result<Bytes>> ClusterArchive::Get(std::string name, std::int64_t offset, s
   for (std::int64_t done = 0; done < size; done += request.size()) {
     request.set_offset(offset + done);
     request.set_size(std::min(size - done, kMaxObjectReadBytes));
-    UPWELL_CO_LET(response,
-                  co_await AskAnyNode<ReadObjectMethod>(client_, request, "read the archive"));
+    UPWELL_CO_LET(response, co_await Read(request));
     parts.push_back(Bytes::Copy(response.data()));
     if (std::ssize(response.data()) < request.size()) break;
   }

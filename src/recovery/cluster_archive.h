@@ -3,11 +3,12 @@
 
 #include "base/scope.h"
 #include "client/cluster/client.h"
+#include "node/operator/backup_methods.h"
 #include "runtime/archive.h"
 
 namespace upwell {
 
-// It needs the admin's token, and cannot be written.
+// It needs the admin's token, and cannot be written. A shard's objects come through its owner.
 class ClusterArchive final : public Archive {
  public:
   explicit ClusterArchive(Client& client);
@@ -21,7 +22,12 @@ class ClusterArchive final : public Archive {
   // little after this object's end. A node that is out of reach or restarts may delete some.
   Task<> Spare(Version revision);
 
+  Client& client() const { return client_; }
+  // Nothing unless a node that is up owns it.
+  std::optional<ClusterMap::Node> OwnerOf(ShardId shard) const;
+
  private:
+  Task<Result<pb::ReadObjectResponse>> Read(const pb::ReadObjectRequest& request);
   Task<> TellNodes();
   Task<> KeepTellingNodes();
 

@@ -7,9 +7,12 @@
 #include "log/datasets/relabelling.h"
 #include "log/state/breadth.h"
 #include "node/archive/archive_names.h"
+#include "node/archive/manifest_copies.h"
 #include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
+#include "node/archive/standby_marks.h"
 #include "recovery/attached_arrays.h"
+#include "recovery/later_shards.h"
 #include "tiers/archive/archive_index.h"
 #include "tiers/archive/moved_images.h"
 #include "tiers/archive/pack_reader.h"
@@ -21,8 +24,6 @@ namespace {
 
 constexpr std::int64_t kIndexCacheBytes = 16 * kMiB;
 constexpr std::size_t kShardsInFlight = 16;
-// Long enough for a running cluster to replace its committer and go on with its pulses.
-constexpr Duration kWatchTime = 3 * kPulsePeriod + 1s;
 // A stopped cluster's last requests may still be on their way to the archive. So a change within
 // this time only starts the recovery afresh.
 constexpr Duration kStragglerTime = 2 * kPulsePeriod;
@@ -87,10 +88,11 @@ Task<Status> HoldLaterObjects(Runtime& runtime, Archive& archive, const LogState
                               std::uint32_t new_era) {
   Counters counters;
   PageStore pages(runtime, archive, /*cache_bytes=*/0, counters);
-  co_return co_await ForEach(point.shards.size(), kShardsInFlight, [&](std::size_t i) {
-    const ShardEntry& shard = point.shards[i];
-    return HoldLaterObjectsOf(pages, {static_cast<ShardId>(i), shard.revision, shard.root},
-                              point.version, FirstVersionOfEra(new_era));
+  UPWELL_CO_LET(shards, co_await ListArchivedShards(archive, point));
+  co_return co_await ForEach(shards.size(), kShardsInFlight, [&](std::size_t i) {
+    const ShardEntry& shard = point.shard(shards[i]);
+    return HoldLaterObjectsOf(pages, {shards[i], shard.revision, shard.root}, point.version,
+                              FirstVersionOfEra(new_era));
   });
 }
 
@@ -115,36 +117,10 @@ Status NotEmpty() {
           "Otherwise stop them, start etcd on new, empty directories, and recover again"};
 }
 
-Status StillInUse() {
-  return {Code::kAlreadyExists,
-          "a cluster is running on this archive. To recover it, stop all its nodes first. To try a "
-          "restore beside it, run `upwell up --dir NEW --from BACKUP`"};
-}
-
-// What it means that the archive has changed. Another recovery's pulse is no straggler.
-Status JudgeChange(const Markers& before, const Markers& after) {
-  const auto is_of_new_life = [&](Pulse pulse) {
-    return std::ranges::count(before.pulses, pulse.life, &Pulse::life) == 0;
-  };
-  if (std::ranges::any_of(after.pulses, is_of_new_life)) return StillInUse();
-  return {Code::kOutdated, "the archive has changed"};
-}
-
-// A backup has no pulses, so nobody need wait for one.
-Task<Status> WatchForLife(Archive& archive, std::uint64_t cluster_id, const Markers& first) {
-  for (const MonotonicTime end = Now() + kWatchTime; !first.pulses.empty() && Now() < end;) {
-    co_await Sleep(kPulsePeriod / 4);
-    UPWELL_CO_LET(later, co_await ReadMarkers(archive, cluster_id));
-    UPWELL_CO_TRY(later.owner);
-    if (!std::ranges::includes(first.pulses, later.pulses)) co_return JudgeChange(first, later);
-  }
-  co_return Status();
-}
-
 // Earlier lives stop once they see the new life's pulse. If one of them, or another recovery, did
 // anything before that, the point may be out of date, and this one backs off.
 Task<Status> Fence(Archive& archive, const pb::Found& found, Markers before, Version newest_point) {
-  const Pulse first{FirstVersionOfEra(found.era()), found.life()};
+  const Pulse first = FirstPulseOf(found);
   UPWELL_CO_TRY(co_await archive.Put(PulseName(found.cluster_id(), first), {}));
   before.pulses.push_back(first);
   UPWELL_CO_LET(after, co_await ReadMarkers(archive, found.cluster_id()));
@@ -171,6 +147,12 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
   const LogState& point = *found.state;
   UPWELL_CO_LET(markers, co_await ReadMarkers(archive, point.found.cluster_id()));
   UPWELL_CO_TRY(markers.owner);
+  UPWELL_CO_LET(feeder, co_await FindFeeder(archive, point.found.cluster_id(), markers));
+  if (feeder) {
+    co_return Error(Code::kInvalidArgument,
+                    "the archive's place is a standby. To make it this site's archive, and cut the "
+                    "first site off from it, add --take-over");
+  }
   UPWELL_CO_TRY(co_await WatchForLife(archive, point.found.cluster_id(), markers));
 
   const Version last_pulse = markers.pulses.empty() ? Version{} : markers.pulses.back().position;
@@ -184,6 +166,7 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
   }
   UPWELL_CO_TRY(co_await NoteMissing(runtime, archive, point, recovery.damage));
   recovery.attached = ListAttached(*point.catalog);
+  recovery.former_standby = point.standby.place();
   UPWELL_CO_TRY(JudgeDamage(recovery.damage, if_damaged));
 
   // The archive learns of the era first, so that no later recovery can begin the same one.
@@ -193,11 +176,7 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
     seed.found.set_restored_era(recovery.era);
   UPWELL_CO_TRY(co_await Fence(archive, seed.found, markers, points.newest()));
   UPWELL_CO_TRY(co_await HoldLaterObjects(runtime, archive, point, recovery.era));
-  UPWELL_CO_TRY(
-      co_await PutCopies(archive, RecoveryPointCopies(seed.version), EncodeRecoveryPoint(seed)));
-  UPWELL_CO_TRY(co_await log.Trim({seed.last_batch, Encode(seed).SerializeAsString()}));
-  UPWELL_CO_LET(new_end, co_await log.Barrier());
-  if (new_end < seed.last_batch) co_return NotEmpty();
+  UPWELL_CO_TRY(co_await SeedEra(log, archive, seed));
   co_return recovery;
 }
 
@@ -213,9 +192,10 @@ Task<Status> NoteMissing(Runtime& runtime, Archive& archive, const LogState& poi
 // that a disk, a client or a stray node remembers can pass for something new.
 LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, RecoveredNodes nodes) {
   const Version start = FirstVersionOfEra(era);
+  pb::Found::Undone& undone = *state.found.add_undone();
+  if (state.level >= Level::kRelease07) undone.set_life(state.found.life());
   state.found.set_era(era);
   state.found.set_life(life);
-  pb::Found::Undone& undone = *state.found.add_undone();
   undone.set_after(Raw(state.version));
   undone.set_before(Raw(start));
   // The point may predate the shards' first homes, and some founders may be gone since.
@@ -229,6 +209,7 @@ LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, Recover
   state.decided.clear();
   state.equal_pulses.clear();
   state.closed = false;
+  state.standby.Clear();  // It may be a rehearsal, beside the cluster that feeds that place.
   // Any of them may have been revoked since, and a copy of the archive cannot tell which.
   state.users.SuspendAll();
   if (nodes == RecoveredNodes::kNew) state.nodes.clear();
@@ -243,6 +224,15 @@ LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, Recover
   return state;
 }
 
+Task<Status> SeedEra(LogStore& log, Archive& archive, const LogState& seed) {
+  UPWELL_CO_TRY(
+      co_await PutCopies(archive, RecoveryPointCopies(seed.version), EncodeRecoveryPoint(seed)));
+  UPWELL_CO_TRY(co_await log.Trim({seed.last_batch, Encode(seed).SerializeAsString()}));
+  UPWELL_CO_LET(new_end, co_await log.Barrier());
+  if (new_end < seed.last_batch) co_return NotEmpty();
+  co_return Status();
+}
+
 Task<Status> CheckLogIsEmpty(LogStore& log) {
   UPWELL_CO_LET(end, co_await log.Barrier());
   co_return end == 0 ? Status() : NotEmpty();
@@ -250,6 +240,8 @@ Task<Status> CheckLogIsEmpty(LogStore& log) {
 
 Task<Result<bool>> IsInUse(Archive& archive, std::uint64_t cluster_id) {
   UPWELL_CO_LET(markers, co_await ReadMarkers(archive, cluster_id));
+  UPWELL_CO_LET(feeder, co_await FindFeeder(archive, cluster_id, markers));
+  if (feeder && *feeder == markers.pulses.back().life) co_return false;
   const Status status = co_await WatchForLife(archive, cluster_id, markers);
   if (status.code() == Code::kOutdated || status.code() == Code::kAlreadyExists) co_return true;
   UPWELL_CO_TRY(status);
@@ -285,6 +277,11 @@ std::string ToString(const Recovery& recovery) {
         "{} user(s) are suspended, since they may have been revoked later. See `upwell user ls`, "
         "and run `upwell user resume NAME` for each that should still have access.\n",
         recovery.suspended_user_count);
+  }
+  if (!recovery.former_standby.empty()) {
+    text +=
+        fmt::format("The cluster has no standby now. Its last was {:?}; see `upwell standby`.\n",
+                    recovery.former_standby);
   }
   text += DescribeAttached("The archive does not hold", recovery.attached);
   for (const std::string& line : recovery.damage) text += line + ".\n";

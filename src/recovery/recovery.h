@@ -22,6 +22,7 @@ struct Recovery {
   // In plain words: newer recovery points that are damaged, and objects that the archive lacks.
   std::vector<std::string> damage;
   std::vector<std::string> attached;  // The arrays that need their source files too.
+  std::string former_standby = {};
 };
 
 enum class IfDamaged : std::uint8_t { kFail, kGoOn };
@@ -38,10 +39,14 @@ enum class RecoveredNodes : std::uint8_t { kSame, kNew };
 // The state in which a new life of the cluster begins, given a recovery point.
 LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, RecoveredNodes nodes);
 
+// Stores that state as a recovery point, and then as the beginning of an empty log.
+Task<Status> SeedEra(LogStore& log, Archive& archive, const LogState& seed);
+
 // Fails with kAlreadyExists, as `RecoverLog` would, if it is not.
 Task<Status> CheckLogIsEmpty(LogStore& log);
 
-// Whether a cluster is running on it. Unless it is a backup, that takes some seconds to rule out.
+// Whether a cluster is running on it. Unless it is a backup or a standby, that takes some seconds
+// to rule out.
 Task<Result<bool>> IsInUse(Archive& archive, std::uint64_t cluster_id);
 
 // Seeds an empty log from the newest sound recovery point, as a new life of the cluster, and fences

@@ -8,6 +8,7 @@
 #include "node/archive/archive_names.h"
 #include "node/archive/recovery_points.h"
 #include "node/member/identity.h"
+#include "recovery/later_shards.h"
 #include "tiers/archive/archive_index.h"
 #include "tiers/journal/journal_files.h"
 
@@ -28,11 +29,12 @@ bool IsCovered(const Journal::Found& piece, const LogState& point) {
 // recovery point.
 Task<Status> AddArchivedLater(ArchiveIndex& index, std::uint32_t era, const LogState& point,
                               std::map<ArrayId, Chunks>& lost) {
+  UPWELL_CO_LET(shards, co_await ListArchivedShards(index.pages().archive(), point));
   co_return co_await ForEach(
-      point.shards.size(), kShardsCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
-        UPWELL_CO_LET(images, co_await index.UploadedFor(
-                                  static_cast<ShardId>(i),
-                                  {point.shards[i].revision, FirstVersionOfEra(era + 1)}));
+      shards.size(), kShardsCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
+        const ShardId shard = shards[i];
+        UPWELL_CO_LET(images, co_await index.UploadedFor(shard, {point.shard(shard).revision,
+                                                                 FirstVersionOfEra(era + 1)}));
         for (const auto& [chunk, version] : images) {
           if (version > point.version) lost[chunk.array].insert(chunk);
         }

@@ -126,6 +126,13 @@ std::vector<std::uint32_t> NodesWithoutWork(const ClusterStatus& status) {
 
 }  // namespace
 
+std::string DescribeStandby(bool has_moment, Duration lag) {
+  const auto lag_s = std::chrono::ceil<std::chrono::seconds>(lag).count();
+  if (!has_moment) return fmt::format("The standby has no whole moment yet, after {} s.", lag_s);
+  if (lag_s > 0) return fmt::format("The standby is {} s behind.", lag_s);
+  return "The standby has every acknowledged write.";
+}
+
 Health Judge(const ClusterStatus& status) {
   std::map<std::string, std::vector<std::uint32_t>> by_state;
   std::map<std::string, std::vector<std::uint32_t>> by_problem;
@@ -172,6 +179,10 @@ Health Judge(const ClusterStatus& status) {
     says.emplace_back("The archive is behind: its recovery point lacks the newest changes.");
   } else if (health.healthy) {
     says.emplace_back("The archive has every acknowledged write.");
+  }
+  if (const Counters totals = Totals(status); CounterOf(totals, "standby_now") > 0) {
+    says.push_back(DescribeStandby(CounterOf(totals, "standby_whole_now") > 0,
+                                   Duration(CounterOf(totals, "standby_lag_ns_now"))));
   }
   return health;
 }

@@ -26,4 +26,7 @@ std::int64_t CounterOf(const Counters& counters, const std::string& name);
 // As `upwell status --json` prints it.
 std::string StatusJson(const ClusterStatus& status);
 
+// A sentence.
+std::string DescribeStandby(bool has_moment, std::chrono::nanoseconds lag);
+
 }  // namespace upwell

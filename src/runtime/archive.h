@@ -61,6 +61,11 @@ class Archive {
   // The objects directly in `folder`, which ends in "/", under their whole names, sorted. An
   // archive that cannot be pinned also takes the start of a name.
   virtual Task<Result<std::vector<ObjectEntry>>> List(std::string folder) = 0;
+  // The folders directly in `folder`, likewise. Each ends in "/", and may be empty. Only a store
+  // itself can tell, and not a view that a node or a reader has of one.
+  virtual Task<Result<std::vector<std::string>>> ListFolders(std::string /*folder*/) {
+    co_return Status(Code::kUnavailable, "this view of an archive cannot list folders");
+  }
   // Succeeds if the object is missing.
   virtual Task<Status> Remove(std::string name) = 0;
 

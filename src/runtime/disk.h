@@ -13,6 +13,10 @@
 
 namespace upwell {
 
+// A read of a file or an object may borrow a scarce buffer, which must soon be let go. A larger
+// one than this has a buffer of its own.
+inline constexpr std::size_t kMostBorrowedReadBytes = 10 << 20;
+
 // Bypasses the page cache, so offsets, sizes and buffer addresses are multiples of
 // `Bytes::kDirectIoAlignment`. Operations may overlap in time, and a cancelled one may still
 // happen. Failures are kIoError or kNoSpace.

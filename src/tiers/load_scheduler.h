@@ -137,7 +137,8 @@ class LoadScheduler {
   const Scheduler* clock_ = nullptr;  // A request may be cancelled from outside any task.
   int requests_ = 0;
   MonotonicTime changed_at_{};
-  Duration silent_for_{};  // With requests under way, since the last answer.
+  Duration silent_for_{};    // With requests under way, since the last answer.
+  Duration last_silence_{};  // The same, before that answer.
   MonotonicTime answered_at_{};
   Scope measuring_;
   Scope trial_limit_;

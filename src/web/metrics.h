@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/counters.h"
+#include "upwell/usage.h"
 
 namespace upwell {
 
@@ -11,5 +12,7 @@ namespace upwell {
 // `upwell_backlog_bytes`, and nanoseconds become seconds. There are no labels, so no name that a
 // user chose can appear.
 std::string FormatMetrics(const Counters& counters);
+// For each of its `parts`.
+std::string FormatUsageMetrics(const RoomUsage& all);
 
 }  // namespace upwell

@@ -7,6 +7,7 @@
 
 #include "base/crypto.h"
 #include "client/catalog/admin.h"
+#include "client/catalog/room_usage.h"
 #include "client/cluster/metadata.h"
 #include "os/http_server.h"
 #include "os/machine.h"
@@ -24,6 +25,7 @@ namespace {
 
 constexpr Duration kOwnStatusTimeout = 2s;
 constexpr Duration kClusterTimeout = 5s;
+constexpr Duration kUsageTimeout = 2s;  // The other metrics matter most while a node is down.
 // However many are watching, the cluster is asked no more often.
 constexpr Duration kDashboardLifetime = 1s;
 constexpr int kMapBins = 256;
@@ -67,7 +69,7 @@ class Routes {
       if (!admitted.ok()) co_return Unavailable(admitted);
     }
     Client& viewer = user ? *user : client_;
-    if (path == "/metrics") co_return co_await ShowMetrics();
+    if (path == "/metrics") co_return co_await ShowMetrics(viewer);
     if (path == "/targets") co_return co_await ShowTargets();
     if (path == "/api/dashboard") co_return co_await ShowDashboard(user ? &*user : nullptr);
     if (path == "/api/session") co_return AsJson(SessionFor(request.token));
@@ -104,13 +106,14 @@ class Routes {
     co_return HttpResponse{503, "unwell; `upwell status` says why\n"};
   }
 
-  Task<HttpResponse> ShowMetrics() {
+  Task<HttpResponse> ShowMetrics(Client& viewer) {
     const auto own = co_await OwnStatus();
     if (!own.ok()) co_return Unavailable(own.status());
     Counters counters(own->message.counters().begin(), own->message.counters().end());
     counters["problems_now"] = own->message.problems_size();
     // The committer alone speaks for the cluster, or each scrape would cost every node a call.
     const Status reached = co_await client_.RefreshMap();
+    std::string of_names;
     const auto map = client_.view().map();
     if (reached.ok() && map->committer() && map->committer()->address() == node_.address) {
       if (const auto cluster = co_await GetStatus(client_); cluster.ok()) {
@@ -120,8 +123,10 @@ class Routes {
         counters["cluster_shards_with_no_copy_now"] = cluster->shards_with_no_copy;
         counters["cluster_shards_moving_now"] = cluster->shards_moving;
       }
+      const auto room = co_await Within(Now() + kUsageTimeout, GetUsage(viewer, ""));
+      if (room && room->ok()) of_names = FormatUsageMetrics(**room);
     }
-    co_return HttpResponse{200, FormatMetrics(counters), "text/plain; version=0.0.4"};
+    co_return HttpResponse{200, FormatMetrics(counters) + of_names, "text/plain; version=0.0.4"};
   }
 
   // A forecast that has yet to appear is as late as one that has published nothing.

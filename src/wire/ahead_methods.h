@@ -13,5 +13,7 @@ namespace upwell {
 using AwaitWritesMethod =
     Method<242, pb::ReadRequest, pb::Empty, Access::kRead, Channel::kControl, IfAbandoned::kCancel>;
 using ReportUseMethod = Method<244, pb::GuessUse, pb::Empty, Access::kRead, Channel::kRead>;
+// Says of the array what the answer to a guess would, and reads no cells. Since 0.7.0.
+using AttestMethod = Method<245, pb::ReadRequest, pb::ReadResponse, Access::kRead, Channel::kRead>;
 
 }  // namespace upwell

@@ -55,6 +55,8 @@ contains
         call member%set_steps("step")
         call cluster%create(hours, path//"/step", "int32", shape=[0], dims=["step"])
         call cluster%create(sst(i), path//"/sst", "float32", shape=[3, 0], dims=["x   ", "step"])
+        call member%set_steps("step", stat=stat, every_s=21600)
+        if (stat /= upwell_invalid_argument) error stop "gave an interval to steps without units"
       end associate
     end do
   end subroutine

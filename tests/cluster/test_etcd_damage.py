@@ -13,6 +13,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from etcd_steps import around_each_call
 from harness import give_etcd_a_flag, upwell, wait_until
 from test_deployment import MACHINES
 from test_etcd_restarts import site, start_all, stop_all  # noqa: F401
@@ -306,45 +307,43 @@ def test_a_member_that_is_damaged_while_it_runs_is_named_and_stops_nothing(clust
 
 # Of the calls that match a pattern after the first hash, two in three fail, as if they had timed
 # out while a node appended to the log. That ends after nine such calls.
-BUSY_ETCDCTL = """#!/bin/sh
-case "$*" in *hashkv*) touch "$0.calls";; esac
-case "$*" in {pattern})
+BUSY = """
+case "$1" in *"called etcd"*) exit 0;; *HashKV*) touch "$0.calls";; esac
+case "$1" in {pattern})
   if [ -e "$0.calls" ]; then
     echo >> "$0.calls"
     calls=$(wc -l < "$0.calls")
     if [ $calls -lt 9 ] && [ $((calls % 3)) != 0 ]; then
-      '{real}' "$1" "$2" "$3" "$4" "$5" "$6" "$8" "$9" put meanwhile - > /dev/null
+      cd '{secrets}'
+      urls=$(echo ${{1##* at }} | sed 's|[^,]*|https://&|g')
+      etcdctl --cacert ca.pem --cert cert.pem --key key.pem --endpoints $urls put meanwhile - >&2
       exit 1
     fi
   fi;;
 esac
-exec '{real}' "$@"
 """
 
 
 def up_while_busy(cluster, tmp_path, pattern):
-    program = tmp_path / "bin/etcdctl"
-    program.parent.mkdir()
-    program.write_text(BUSY_ETCDCTL.format(real=shutil.which("etcdctl"), pattern=pattern))
-    program.chmod(0o755)
-    env = os.environ | {"PATH": f"{program.parent}:{os.environ['PATH']}"}
-    upwell("up", "--dir", cluster.dir, env=env)
-    assert program.with_suffix(".calls").read_text()
+    script = BUSY.format(pattern=pattern, secrets=cluster.dir / "credentials/etcd")
+    upwell("up", "--dir", cluster.dir, env=os.environ | around_each_call(tmp_path / "bin", script))
+    assert (tmp_path / "bin/step.calls").read_text()
+    assert cluster.etcdctl("get", "meanwhile")
 
 
 def test_a_hash_that_fails_blames_no_sound_member(cluster, tmp_path):
     before = etcd_identities(cluster)
     cluster.kill("etcd-1")
-    up_while_busy(cluster, tmp_path, "*--rev=*")
+    up_while_busy(cluster, tmp_path, '*"HashKV of revision"*')
     assert replaced_since(before, cluster) == []
 
 
-@pytest.mark.parametrize("call", ["del", "hashkv"])
+@pytest.mark.parametrize("call", ["DeleteRange", "HashKV"])
 def test_a_call_that_fails_hides_no_damaged_member(cluster, tmp_path, call):
     mark(cluster.connect())
     before = etcd_identities(cluster)
     flip_running_batch(cluster, "etcd-2")
-    up_while_busy(cluster, tmp_path, f'*" {call} "*')
+    up_while_busy(cluster, tmp_path, f"*{call}*")
     assert replaced_since(before, cluster) == ["etcd-2"]
 
 
@@ -393,20 +392,3 @@ def test_a_port_that_is_taken_costs_no_member(cluster):
         assert "in use" in upwell("up", "--dir", cluster.dir, check=False).stderr
     cluster.up()
     assert etcd_identities(cluster) == before
-
-
-def test_a_warning_of_etcdctl_is_not_taken_for_a_value(cluster, tmp_path):
-    program = tmp_path / "bin/etcdctl"
-    program.parent.mkdir()
-    real = shutil.which("etcdctl")
-    program.write_text(f"#!/bin/sh\necho '! a warning' >&2\nexec '{real}' \"$@\"\n")
-    program.chmod(0o755)
-    write(cluster, "a")
-    cluster.kill("etcd-2")
-    upwell(
-        "up",
-        "--dir",
-        cluster.dir,
-        env=os.environ | {"PATH": f"{program.parent}:{os.environ['PATH']}"},
-    )
-    assert_holds(cluster, "a")

@@ -1,66 +1,15 @@
 """A member of etcd rejoins the others: interrupted at every step, and with every kind of disk."""
 
-import itertools
 import json
-import os
 import shutil
 import signal
 import subprocess
-import time
 
 import pytest
-from harness import BINARY, LocalCluster, upwell, wait_until
+from etcd_steps import Stepper
+from harness import LocalCluster, upwell, wait_until
 from test_deployment import MACHINES, Deployment, copy_running
 from test_up import ETCD, assert_holds, etcd_identities, write
-
-# Each step of a rejoining member is a call of etcdctl. This one stops after each call, until the
-# test removes a file, or that member has ended.
-STEPPING_ETCDCTL = """#!/bin/sh
-'{real}' "$@"
-code=$?
-echo "$@" > '{gate}'.$PPID
-while [ -e '{gate}'.$PPID ] && kill -0 $PPID 2> /dev/null; do sleep 0.005; done
-exit $code
-"""
-
-
-class Stepper:
-    def __init__(self, folder):
-        folder.mkdir()
-        self.gate = folder / "gate"
-        program = folder / "etcdctl"
-        program.write_text(STEPPING_ETCDCTL.format(real=shutil.which("etcdctl"), gate=self.gate))
-        program.chmod(0o755)
-        self.env = os.environ | {"PATH": f"{folder}:{os.environ['PATH']}"}
-
-    def start(self, *words):
-        return subprocess.Popen([BINARY, *map(str, words)], env=self.env)
-
-    def steps(self, process):
-        """Yields while `process` is held after each call, until it has ended or become etcd."""
-        gate = self.gate.with_suffix(f".{process.pid}")
-
-        def done():
-            with open(f"/proc/{process.pid}/comm") as name:
-                return name.read() == "etcd\n" or process.poll() is not None
-
-        while True:
-            while not (gate.exists() and (call := gate.read_text())):
-                if done():
-                    return
-                time.sleep(0.005)
-            yield call
-            gate.unlink()
-
-    def kill_at_every_step(self, *words):
-        """Each run begins with what the one before it left, and gets one call further."""
-        for count in itertools.count():
-            process = self.start(*words)
-            if not next(itertools.islice(self.steps(process), count, None), None):
-                break
-            process.kill()
-            process.wait()
-        return process
 
 
 @pytest.fixture
@@ -154,14 +103,14 @@ def test_a_member_paused_at_any_step_stops_no_write_and_is_not_called_up(site, s
     site.running["etcd", 3] = stepper.start(*site.command("etcd", 3))
     for count, call in enumerate(stepper.steps(site.running["etcd", 3])):
         array[0] = count
-        if "hashkv" in call:  # It has had its vote for some steps.
+        if "HashKV" in call:  # It has had its vote for some steps.
             assert site.run("reader", "status", "--wait=1s").returncode != 0
     assert (identities(site) == before) == (disk != "empty")
     assert not list(directory.glob("aside-*")) or disk == "old"
     assert_third_votes(site, count)
 
 
-@pytest.mark.parametrize("step", ["del", "move-leader", "hashkv"])
+@pytest.mark.parametrize("step", ["DeleteRange", "MoveLeader", "HashKV"])
 def test_a_machine_that_fails_during_anothers_restart_takes_no_write_along(site, stepper, step):
     site.stop("etcd", 3, signal.SIGTERM)
     site.connect("writer")["a"][0] = 2

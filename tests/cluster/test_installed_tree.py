@@ -114,6 +114,14 @@ def test_fortran_sees_the_transpose_of_what_python_sees(cluster, prefix):
     assert dict(grid.attrs) == {"units": 'a "b"', "scale": 0.5}
 
 
+def test_fortran_meets_a_quota(cluster, prefix):
+    source = ROOT / "tests" / "cluster" / "fortran_quota.f90"
+    program = compile_with_pkg_config("gfortran", source, "upwell-fortran", prefix)
+    cluster.run("quota", "full", "12")
+    run(program, UPWELL_CLUSTER=cluster.address)
+    assert cluster.connect()["full/line"][:].tolist() == [1, 2, 0, 0]
+
+
 def test_fortran_reads_attributes_and_converts_real64(cluster, prefix):
     attrs = {"title": 'a "sea"', "nothing": "", "mixed": [1, "a"]}
     group = cluster.connect().create_group("run", attrs)

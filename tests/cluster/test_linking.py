@@ -28,6 +28,13 @@ def test_all_cryptography_comes_from_one_openssl_whose_aes_uses_wide_vectors():
     assert re.search(rb"OpenSSL 3\.[1-9]\d*\.\d+ \d", Path(crypto).read_bytes())
 
 
+def test_all_tls_comes_from_that_openssl():
+    is_shared = "EVP_Digest" in symbols(BINARY, "undefined")
+    assert ("SSL_new" in symbols(BINARY, "undefined")) == is_shared
+    assert len(libraries("ssl")) == is_shared
+    assert not libraries("(?:gnutls|mbed|wolfssl|nss3|gcrypt|nettle)")
+
+
 def test_the_python_module_shows_no_openssl_to_the_other_libraries_of_its_process():
     assert not {"EVP_Digest", "SSL_new"} & symbols(_native.__file__, "defined")
 

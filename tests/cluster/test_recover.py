@@ -5,13 +5,14 @@ import re
 import shutil
 import signal
 import subprocess
+from datetime import UTC, datetime
 
 import numpy as np
 import pytest
+from etcd_steps import Stepper
 from harness import BINARY, give_etcd_a_flag, upwell, wait_until
-from test_etcd_restarts import Stepper
 
-from upwell import PermissionDenied
+from upwell import NotFound, PermissionDenied
 
 ETCD = ("etcd-1", "etcd-2", "etcd-3")
 
@@ -215,3 +216,21 @@ def test_the_reports_do_not_count_a_second_layout_as_an_array(cluster, tmp_path)
     assert "Backed up 1 array(s)" in cluster.run("backup", tmp_path / "backup").stdout
     lose_etcd(cluster)
     assert "Recovered 1 array(s)" in upwell("recover", "--dir", cluster.dir).stdout
+
+
+def test_a_time_whose_changes_were_lost_is_refused(make_cluster):
+    cluster = make_cluster(checkpoint_interval="1h")
+    sea = create(cluster.connect(), "sea")
+    sea[0] = 1
+    cluster.run("flush")
+    marker = cluster.dir / "archive" / "cluster"
+    away = marker.rename(marker.with_name("away"))
+    sea[0] = 2
+    then = datetime.now(UTC)
+    lose_etcd(cluster)
+    away.rename(marker)
+    upwell("recover", "--dir", cluster.dir)
+    cluster.up()
+    assert cluster.connect()["sea"][0, 0] == 1
+    with pytest.raises(NotFound):
+        cluster.connect().open("sea", at=then)

@@ -4,12 +4,14 @@
 
 #include "client/catalog/snapshots.h"
 #include "client/catalog/users.h"
+#include "client/cluster/metadata.h"
 #include "client/write/write.h"
 #include "log/state/encoding.h"
 #include "scenarios/scenario.h"
 #include "sim/cluster/values.h"
 #include "wire/methods.h"
 #include "wire/peer_methods.h"
+#include "wire/room_methods.h"
 
 namespace upwell::sim {
 namespace {
@@ -278,6 +280,57 @@ TEST(Revocation, HoldsOnANodeThatIsCutOffFromTheLog) {
     EXPECT_FALSE(is_heard()) << seed;
     EXPECT_NE(ask(), Code::kOk) << seed;
   }
+}
+
+// A request that reaches its handler is refused for other reasons, and so tells of the node.
+TEST(Revocation, StopsListingsAndStagedWritesOnSuchANode) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Scenario scenario(Guarded(3), seed);
+    Enrol(scenario, {.name = "ana", .write = {"ocean"}});
+    Machine& deaf = scenario.cluster.machines[(scenario.Committer().index + 1) % 3];
+    Caller ana(scenario.world.runtime(), {"ana"});
+    const auto is_served = [&]<typename M>(M /*method*/) {
+      const Code code = scenario.world.Run(ana.Call<M>(deaf.address, {}, kNever)).code();
+      return code != Code::kUnavailable && code != Code::kPermissionDenied;
+    };
+    const auto served = [&] {
+      return std::vector{is_served(DescribeMethod()), is_served(GrantMethod()),
+                         is_served(ReserveMethod()), is_served(StageMethod())};
+    };
+    ASSERT_THAT(served(), testing::Each(true));
+    for (const Machine& other : scenario.cluster.machines) {
+      if (&other != &deaf) scenario.world.network().Cut(other.host, deaf.host);
+    }
+    scenario.world.network().Cut(deaf.host, SimLogStore::kHost);
+    ASSERT_TRUE(scenario.world.Run(RevokeUser(scenario.testbed.client, "ana")).ok());
+    EXPECT_THAT(served(), testing::Each(false)) << seed;
+  }
+}
+
+TEST(NamedUser, WaitsForTheLogNoMoreOftenThanARole) {
+  Scenario scenario(Guarded(3));
+  Enrol(scenario, {.name = "ana", .write = {"ocean"}});
+  scenario.world.RunFor(2s);
+  scenario.cluster.log.conditions.latency = {20ms, 20ms};
+  const auto time_as = [&](const std::string& token) {
+    User& user = scenario.AddUser(token, {.token = token});
+    const auto list = [&]() -> Task<Status> {
+      co_return (co_await List(*user.client, "ocean")).status();
+    };
+    std::array<double, 2> seconds{};
+    for (int i = 0; i < 40; ++i, scenario.world.RunFor(137ms)) {
+      const Duration began = scenario.world.now();
+      const auto call =
+          i % 2 == 0 ? Scenario::Start(user, list()) : scenario.Write(user, scenario.whole_step);
+      EXPECT_EQ(scenario.Await(call).message(), "");
+      seconds.at(i % 2) += Seconds(scenario.world.now() - began);
+    }
+    return seconds;
+  };
+  const auto of_role = time_as("writer");
+  const auto of_user = time_as("ana");
+  EXPECT_LT(of_user[0], 1.15 * of_role[0]);
+  EXPECT_LT(of_user[1], 1.15 * of_role[1]);
 }
 
 TEST(Flood, OnlyTheClientThatFloodsTheLogIsSlowed) {

@@ -101,6 +101,22 @@ TEST_F(Backups, OneThatSucceedsThroughBadTransfersIsSound) {
   EXPECT_GT(succeeded, 0);
 }
 
+// No image's checksum covers a pack's listing, and the parity cannot say what it should be.
+TEST_F(Backups, ABadTransferOfAPacksListingIsNotCopied) {
+  destination.is_backup = true;
+  SimArchive& archive = scenario.cluster.archive;
+  archive.spoils_parity = true;
+  archive.garble_chance = 0.2;
+  int succeeded = 0;
+  for (int i = 0; i < 300; ++i) {
+    destination.objects.clear();
+    succeeded += Run().ok() ? 1 : 0;
+    for (const auto& [name, bytes] : destination.objects)
+      ASSERT_TRUE(!ParseObjectName(name) || bytes == archive.objects.at(name)) << name;
+  }
+  EXPECT_GT(succeeded, 150);
+}
+
 TEST_F(Backups, ASlowOneIsWholeThoughAllThatItCopiesIsRewritten) {
   const Version first = Run()->version;
   destination.objects.clear();

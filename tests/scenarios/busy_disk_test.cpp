@@ -1,5 +1,4 @@
 // Jobs whose reads are late for a busy disk add no loads, and still get round one that is broken.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/catalog/admin.h"
@@ -179,11 +178,7 @@ TEST_P(OneBadDisk, ThatHangsIsGotRound) {
 
 TEST_P(OneBadDisk, ThatFailsIsGotRound) {
   jobs_.one_disk().read_error_chance = jobs_.one_disk().write_error_chance = 1;
-  if (GetParam() == Duration{}) {
-    ExpectItToBeGotRound();
-  } else {  // This is a known issue: the stall is over its limit. The longest read must hold.
-    EXPECT_NONFATAL_FAILURE(ExpectItToBeGotRound(), "after.stall()");
-  }
+  ExpectItToBeGotRound();
 }
 
 TEST_P(OneBadDisk, ThatCrawlsIsGotRound) {

@@ -114,15 +114,17 @@ TEST_P(Land, IsRefusedIfItDoesNotDecompress) {
 using CombinedLand = Land;
 INSTANTIATE_TEST_SUITE_P(, CombinedLand, testing::Values(Way::kCombined));
 
-TEST_P(CombinedLand, WaitsForTheCommitBeforeItOnlyUntilItsBatchIsFull) {
+TEST_P(CombinedLand, WaitsForTheCommitsBeforeItOnlyUntilItsBatchIsFull) {
   ASSERT_EQ(scenario_.Await(Write(0)).message(), "");
   int stages = 0;
   scenario_.Hold([&](const Message& m) {
     stages += m.Calls<ForwardedStageMethod>() ? 1 : 0;
     return m.Calls<ForwardedCommitMethod>();
   });
-  Write(0);
-  scenario_.AwaitHeld();
+  for (int batches = 0; batches < 3; ++batches) {
+    Write(0);
+    world_.RunFor(20ms);
+  }
   stages = 0;
   for (const bool fills : {false, true}) {
     for (int i = 0; i < kMiB / kStep; ++i) Write(0);

@@ -6,12 +6,16 @@
 namespace upwell::sim {
 namespace {
 
+// The parameter is the number of spare seats.
+class DrainedNotaries : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(, DrainedNotaries, testing::Values(0, NodeLimits().spare_notaries));
+
 // Only they can say that their notaries have ended, and that counts only after some seconds.
-TEST(DrainedNotaries, LeaveNothingToWaitForJustAfterAReboot) {
-  Scenario scenario(Scenario::Nodes(5));
+TEST_P(DrainedNotaries, LeaveNothingToWaitForJustAfterAReboot) {
+  Scenario scenario(Scenario::WithSpareNotaries(Scenario::Nodes(5), GetParam()));
   User& user = scenario.AddUser("user");
   const std::vector<Machine*> seated = scenario.Notaries();
-  ASSERT_EQ(seated.size(), 5);
+  ASSERT_EQ(seated.size(), 3 + GetParam());
   for (Machine& machine : scenario.cluster.machines) scenario.cluster.Reboot(machine, 10ms);
   scenario.AwaitWhole();
   for (Machine* machine : {seated[1], seated[2]})

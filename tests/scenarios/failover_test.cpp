@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/catalog/admin.h"
+#include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "wire/forward_methods.h"
 #include "wire/methods.h"
@@ -119,6 +120,59 @@ TEST_P(NoRankGoesAlone, WhenANewNodeJoinsAmidTheCommits) {
   EXPECT_EQ(step.combined.size(), step.tiles.size());
   EXPECT_GT(step.scenario.Total("restaged_batches"), 0);
   step.Finish();
+}
+
+// Each rank is a process that stages its own chunk, as for a large field. Gives how many of them
+// commit by a node that has none of their cells.
+std::size_t RanksThatGreetTheCommitter(const std::function<void(RanksAtWork&)>& fault) {
+  RanksAtWork step(/*is_collective=*/true);
+  Scenario& scenario = step.scenario;
+  scenario.cluster.on_durable = {};
+  std::set<std::pair<std::string, std::string>> staged;
+  std::set<std::string> greeting;
+  bool holds = true;
+  scenario.Hold([&](const Message& m) {
+    if (m.from.starts_with("large") && m.Calls<StageMethod>()) staged.insert({m.from, m.to});
+    if (m.from.starts_with("large") && m.Calls<CommitMethod>() && !staged.contains({m.from, m.to}))
+      greeting.insert(m.from);
+    return holds && m.Calls<ForwardedCommitMethod>();
+  });
+  constexpr int kRanks = 40;
+  const auto write = [](Client& client, std::uint64_t array, int rank) -> Task<Status> {
+    const auto [y, x] = std::div(rank, 8);
+    const Box chunk{{0, 1}, {2 * y, 2 * y + 2}, {2 * x, 2 * x + 2}};
+    const std::vector cells(chunk.cell_count() * kValueBytes, std::byte{7});
+    Transaction part{.writes = {{array, chunk, cells}}};
+    part.share = {.key = "key", .rank = rank, .ranks = kRanks};
+    co_return (co_await Commit(client, part)).status();
+  };
+  for (int rank = 0; rank < kRanks; ++rank) {
+    User& user = scenario.AddUser(fmt::format("large{}", rank));
+    user.client->SetCombines(false);
+    step.writes.push_back(Scenario::Start(user, write(*user.client, scenario.array.id, rank)));
+  }
+  scenario.world.RunFor(100ms);
+  fault(step);
+  holds = false;
+  scenario.world.network().Reconsider();
+  step.EndStep();
+  scenario.Release();
+  return greeting.size();
+}
+
+TEST(NoLargeRankGreetsTheCommitter, WhenANewNodeJoinsAmidTheCommits) {
+  const auto join = [](RanksAtWork& step) {
+    step.scenario.cluster.AddMachine();
+    step.scenario.AwaitRecord(IsJoin);
+  };
+  EXPECT_EQ(RanksThatGreetTheCommitter(join), 0);
+}
+
+TEST(NoLargeRankGreetsTheCommitter, WhenThatIsReplacedAmidTheCommits) {
+  const auto kill = [](RanksAtWork& step) {
+    step.scenario.cluster.Kill(step.scenario.Committer(), 1h);
+  };
+  EXPECT_EQ(RanksThatGreetTheCommitter(kill), 0);
 }
 
 TEST_P(NoRankGoesAlone, WhenAMachineReturnsAmidTheCommits) {

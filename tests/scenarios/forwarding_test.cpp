@@ -115,6 +115,30 @@ TEST(Combining, AWriteWhoseAnswerIsLostCommitsOnce) {
   EXPECT_EQ(CombinedWriteLosesItsAnswer(10s), "");
 }
 
+TEST(Combining, AWriteIsStagedWhileEarlierOnesCommitUntilTheCommitterIsBehind) {
+  Scenario scenario(Scenario::Nodes(9));
+  std::int64_t column = 0;
+  while (scenario.Keepers(0, column).front() == &scenario.Committer()) ++column;
+  const Box box{{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
+  std::vector<User*> ranks(6);
+  for (std::size_t i = 0; i < ranks.size(); ++i) {
+    ranks[i] = &scenario.AddUser(fmt::format("rank{}", i));
+    ranks[i]->client->SetCombines(true);
+    TimeWrite(scenario, *ranks[i], box);
+  }
+  const std::int64_t before = scenario.Total("staged_bytes");
+  scenario.Hold([](const Message& m) { return m.Calls<ForwardedCommitMethod>(); });
+  std::vector<Future<Status>> writes;
+  for (User* rank : ranks) {
+    writes.push_back(scenario.Write(*rank, box));
+    scenario.world.RunFor(20ms);
+  }
+  EXPECT_EQ(scenario.Total("staged_bytes") - before, 3 * 2 * 4 * scenario.array.cell_bytes);
+  scenario.Release();
+  for (const Future<Status>& write : writes) EXPECT_EQ(scenario.Await(write).message(), "");
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
 TEST(Combining, AWriterGoesOnAloneIfItsNodeCannotStageInTime) {
   Scenario scenario(Scenario::Nodes(3));
   User& rank = scenario.AddUser("rank", {.timeout = 2s});

@@ -89,6 +89,22 @@ TEST_F(CrowdOfRanks, KeepsTheLinksFullAndOutlastsItsTimeoutInTheQueue) {
   ExpectEachCopyCameOnce();
 }
 
+TEST_F(CrowdOfRanks, FailsNoCollectiveWriteOfWhichOneRankQueues) {
+  StartStep();
+  world_.RunFor(100ms);
+  const auto write = [](Client& client, BoxWrite box, int rank) -> Task<Status> {
+    Transaction part{.share = RankPart{.key = "key", .rank = rank, .ranks = 2}};
+    if (rank == 1) part.writes.push_back(box);
+    co_return (co_await Commit(client, part)).status();
+  };
+  for (const int rank : {0, 1}) {
+    User& user = scenario_.AddUser(fmt::format("member{}", rank), {.timeout = kLinkTime / 2});
+    const BoxWrite box{Raw(reader_->array_id()), BoxOf(0), std::as_bytes(std::span(cells_))};
+    writes_.push_back(Scenario::Start(user, write(*user.client, box, rank)));
+  }
+  AwaitWrites();
+}
+
 TEST_F(CrowdOfRanks, LeavesTheLinksQueuesShort) {
   StartStep();
   const std::string& node = scenario_.Committer().address;
@@ -116,6 +132,46 @@ TEST_F(CrowdOfRanks, GoesPastRanksThatStopAndTakesTheirCellsLater) {
   AwaitWrites();
   ExpectEachCopyCameOnce();
   EXPECT_GT(scenario_.testbed.node_counters["lapsed_grants"], 0);
+}
+
+// One process has many ranks. Other processes go on coming, faster than the links take their tiles.
+TEST_F(CrowdOfRanks, LetsNoLaterComerOvertakeTheRanksOfOneProcess) {
+  constexpr std::int64_t kOwn = 12;
+  const auto write = [&](User& user, std::int64_t rank) {
+    const auto commit = [](Client& client, BoxWrite box) -> Task<Status> {
+      co_return (co_await Commit(client, {.writes = {box}})).status();
+    };
+    const BoxWrite box{Raw(reader_->array_id()), BoxOf(rank), std::as_bytes(std::span(cells_))};
+    writes_.push_back(Scenario::Start(user, commit(*user.client, box)));
+  };
+  User& process = scenario_.AddUser("many", {.name = "many"});
+  for (std::int64_t i = kOwn; i < kRanks; ++i)
+    ranks_[i] = &scenario_.AddUser(fmt::format("late{}", i), {.name = fmt::format("late{}", i)});
+  for (std::int64_t i = 0; i < kOwn; ++i) write(process, i);
+  for (std::int64_t i = kOwn; i < kRanks; ++i) {
+    world_.RunFor(kLinkTime / kRanks / 2);
+    write(*ranks_[i], i);
+  }
+  EXPECT_EQ(std::ranges::count_if(std::span(writes_).first(kOwn), &Future<Status>::ready), kOwn);
+  AwaitWrites();
+}
+
+TEST(Grants, AWriteThatOutgrowsItsClientsRoomAsksManyMembersAtOnce) {
+  Scenario scenario(Scenario::Nodes(9));
+  // It has room for 16 of the step's 80 copies.
+  User& rank = scenario.AddUser(
+      "rank", {.message_bytes = static_cast<std::int64_t>(scenario.array.cell_bytes)});
+  std::set<std::string> asked;
+  scenario.Hold([&](const Message& m) {
+    if (m.Calls<GrantMethod>()) asked.insert(m.to);
+    return m.Calls<GrantMethod>();
+  });
+  const Future<Status> write = scenario.Write(rank, scenario.whole_step);
+  scenario.world.RunFor(100ms);
+  EXPECT_GE(asked.size(), 7U);
+  scenario.Release();
+  EXPECT_EQ(scenario.Await(write).message(), "");
+  EXPECT_EQ(scenario.Finish(), "");
 }
 
 TEST(Grants, SendersThatHaveStoppedDoNotHoldTheCreditInTurn) {

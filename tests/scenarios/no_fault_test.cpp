@@ -99,6 +99,33 @@ TEST_P(NoFault, NoCallFailsNoNodeIsTakenOutAndLittleTravelsTwice) {
   }
 }
 
+TEST(FullLinks, GetNoNodeExpelled) {
+  NodeOptions options = Scenario::Nodes(8);
+  options.memory_bytes = options.disk_bytes = kGiB;
+  Scenario scenario(options);
+  World& world = scenario.world;
+  const ArraySpec spec{
+      .name = "tiles", .shape = {1, kClients * kTile}, .dtype = "uint8", .chunks = {1, kTile}};
+  Client& client = scenario.testbed.client;
+  ASSERT_TRUE(world.Run(Commit(client, {.edits = {edit::CreateArray{spec}}})).ok());
+  scenario.cluster.on_durable = {};
+  world.network().conditions.window_bytes = 4 * kMiB;
+  std::string noise(kTile, '?');
+  for (char& cell : noise) cell = static_cast<char>(world.dice().Bits());
+  for (int i = 0; i < kClients; ++i) ASSERT_TRUE(world.Run(WriteTile(client, i, noise)).ok());
+  for (const Machine& node : scenario.cluster.machines)
+    world.network().host_links[node.host].bytes_per_s = 0.5e6;
+  std::vector<Future<Status>> reads;
+  for (int i = 0; i < kClients; ++i) {
+    User& job = scenario.AddUser(fmt::format("crowd{}", i % 8));
+    reads.push_back(Scenario::Start(job, CheckTile(*job.client, i, noise)));
+  }
+  for (const Future<Status>& read : reads) EXPECT_NE(scenario.Await(read).code(), Code::kDataLoss);
+  world.network().host_links.clear();
+  scenario.AwaitWhole();
+  EXPECT_EQ(scenario.testbed.node_counters["expulsions"], 0);
+}
+
 struct Waits {
   Duration total{};
   std::int64_t reads = 0;

@@ -15,9 +15,17 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-class Notaries : public testing::Test, protected Court {};
+// The parameter is the number of spare seats: none, as on three machines, or the default.
+class Notaries : public testing::TestWithParam<int>, protected Court {
+ protected:
+  Notaries() : Court(Scenario::Nodes(7), "", 1, /*sits=*/true, GetParam()) {}
 
-TEST_F(Notaries, WithDatagramsBlockedReadsTakeBarriersAndStatusSaysSo) {
+  const std::size_t seats_ = others.size() + 1;
+  const std::vector<Machine*> two_{others[0], others[1]};
+};
+INSTANTIATE_TEST_SUITE_P(, Notaries, testing::Values(0, NodeLimits().spare_notaries));
+
+TEST_P(Notaries, WithDatagramsBlockedReadsTakeBarriersAndStatusSaysSo) {
   scenario.KeepNoHistory();
   LongestRead(scenario.whole_step, 50ms);
   world.datagrams().loss_chance = 1;
@@ -41,7 +49,7 @@ TEST_F(Notaries, WithDatagramsBlockedReadsTakeBarriersAndStatusSaysSo) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, LostDatagramsFailNoRead) {
+TEST_P(Notaries, LostDatagramsFailNoRead) {
   for (const double loss : {0.05, 0.3, 0.6, 0.9}) {
     world.datagrams().loss_chance = loss;
     for (int i = 0; i < 50; ++i) {
@@ -54,7 +62,7 @@ TEST_F(Notaries, LostDatagramsFailNoRead) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, OneThatIsSlowHoldsUpNeitherReadsNorOverwrites) {
+TEST_P(Notaries, OneThatIsSlowHoldsUpNeitherReadsNorOverwrites) {
   const Box box = ChunkAwayFrom({others[0]});
   LongestRead(box, 50ms);
   world.network().host_links[others[0]->host].latency = 50ms;
@@ -66,13 +74,14 @@ TEST_F(Notaries, OneThatIsSlowHoldsUpNeitherReadsNorOverwrites) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, ThoseThatDieOneByOneAreReplaced) {
+TEST_P(Notaries, ThoseThatDieOneByOneAreReplaced) {
+  std::size_t alive = scenario.cluster.machines.size();
   for (Machine* victim : {others[0], others[1], committer}) {
     const Box box = ChunkAwayFrom({victim});
     Fetch(box);
     scenario.cluster.PowerOff(*victim, 1h);
     world.RunFor(4s);
-    EXPECT_EQ(scenario.Notaries().size(), 3);
+    EXPECT_EQ(scenario.Notaries().size(), std::min(seats_, --alive));
     EXPECT_LT(Write(box), 1s);
     EXPECT_EQ(scenario.Await(StartNext()).message(), "");
     Open(ReadAhead::Kind::kDeclared);  // One whose cells have changed takes a rest.
@@ -82,59 +91,77 @@ TEST_F(Notaries, ThoseThatDieOneByOneAreReplaced) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, TwoThatDieTogetherNeedNoOperator) {
-  const Box box = ChunkAwayFrom(others);
+TEST_P(Notaries, TwoThatDieTogetherNeedNoOperator) {
+  const Box box = ChunkAwayFrom(two_);
   world.Run(scenario.testbed.Flush());
-  for (Machine* notary : others) scenario.cluster.PowerOff(*notary, 1h);
+  for (Machine* notary : two_) scenario.cluster.PowerOff(*notary, 1h);
   EXPECT_LT(Write(box), 3s);
   world.RunFor(4s);
-  EXPECT_EQ(scenario.Notaries().size(), 3);
+  EXPECT_EQ(scenario.Notaries().size(), seats_);
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, TwoWhoseClocksStoodStillMisleadNobodyThoughTakenForDead) {
-  const Box box = ChunkAwayFrom(others);
+TEST_P(Notaries, TwoWhoseClocksStoodStillMisleadNobodyThoughTakenForDead) {
+  const Box box = ChunkAwayFrom(two_);
   Fetch(box);
   const std::vector<Process*> paused{&reader->process, others[0]->process, others[1]->process};
   for (Process* each : paused) each->Freeze();
-  Maroon(others);
+  Maroon(two_);
   Silence(committer);
   world.RunFor(6s);
-  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  for (const Machine* notary : two_) EXPECT_EQ(DeclareDead(notary).message(), "");
   Write(box);
   for (Process* each : paused) each->Resume();
   EXPECT_FALSE(IsThere());
 }
 
-TEST_F(Notaries, OneThatNobodyHearsLosesItsSeat) {
-  world.datagrams().detain = [host = others[0]->host](const Process& from, const Process& /*to*/) {
-    return from.host() == host ? Duration::max() : Duration{};
+// A new panel costs readers the cells that they hold, so the spares are used up first.
+TEST_P(Notaries, OneMoreThanTheSparesThatNobodyHearsLoseTheirSeats) {
+  const std::vector<Machine*> mute(others.begin(), others.begin() + 1 + GetParam());
+  world.datagrams().detain = [mute](const Process& from, const Process& /*to*/) {
+    return std::ranges::count(mute, from.host(), &Machine::host) > 0 ? Duration::max() : Duration{};
   };
   LongestRead(scenario.whole_step, 5s);
   EXPECT_THAT(scenario.Notaries(),
-              testing::AllOf(testing::SizeIs(3), testing::Not(Contains(others[0]))));
+              testing::AllOf(testing::SizeIs(std::min(seats_, 7 - mute.size())),
+                             testing::Each(testing::Not(testing::AnyOfArray(mute)))));
   Fetch(chunk);
   EXPECT_TRUE(IsThere());
   EXPECT_EQ(Finish(), "");
 }
 
-// This is a known issue, so one check is expected to fail.
-TEST_F(Notaries, OneThatOnlyClientsDoNotHearLosesItsSeat) {
+// Without spares this is a known issue, so one check is expected to fail.
+TEST_P(Notaries, OneThatOnlyClientsDoNotHearLosesItsSeat) {
   Silence(others[0]);
   EXPECT_LT(LongestRead(chunk, 10s), 25ms);
   Fetch(chunk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsThere()), "IsThere");
+  if (GetParam() == 0) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsThere()), "IsThere");
+  } else {
+    EXPECT_TRUE(IsThere());
+  }
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, ARebootOfAllNeedsNoOperator) {
+// This is a known issue, so one check is expected to fail.
+TEST_P(Notaries, ReadsGoOnThroughALongStallOfEtcd) {
+  LongestRead(chunk, 50ms);
+  scenario.cluster.log.conditions.away = true;
+  world.After(12s, [this] { scenario.cluster.log.conditions.away = false; });
+  const Duration longest = LongestRead(chunk, 13s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 25ms), "longest");
+  EXPECT_LT(longest, 9s);
+  EXPECT_EQ(Finish(), "");
+}
+
+TEST_P(Notaries, ARebootOfAllNeedsNoOperator) {
   Fetch(chunk);
   for (Machine& machine : scenario.cluster.machines) scenario.cluster.Reboot(machine, 10ms);
   EXPECT_LT(Write(chunk), 9s);
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(Notaries, NorDoesOneFromWhichOneOfThemDoesNotReturn) {
+TEST_P(Notaries, NorDoesOneFromWhichOneOfThemDoesNotReturn) {
   const Box box = ChunkAwayFrom(others);
   world.Run(scenario.testbed.Flush());
   for (Machine& machine : scenario.cluster.machines)
@@ -143,30 +170,30 @@ TEST_F(Notaries, NorDoesOneFromWhichOneOfThemDoesNotReturn) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, NorDoesOneAfterWhichTwoOfThemSoonDie) {
-  const Box box = ChunkAwayFrom(others);
+TEST_P(Notaries, NorDoesOneAfterWhichTwoOfThemSoonDie) {
+  const Box box = ChunkAwayFrom(two_);
   world.Run(scenario.testbed.Flush());
   for (Machine& machine : scenario.cluster.machines) scenario.cluster.Reboot(machine, 10ms);
   world.RunFor(4s);
-  for (Machine* notary : others) scenario.cluster.PowerOff(*notary, 1h);
+  for (Machine* notary : two_) scenario.cluster.PowerOff(*notary, 1h);
   EXPECT_LT(Write(box), 9s);
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, TwoThatStopInGoodOrderLeaveNothingToWaitFor) {
-  const Box box = ChunkAwayFrom(others);
+TEST_P(Notaries, TwoThatStopInGoodOrderLeaveNothingToWaitFor) {
+  const Box box = ChunkAwayFrom(two_);
   Fetch(box);
-  for (Machine* notary : others) {
+  for (Machine* notary : two_) {
     notary->dead = true;
     notary->stop.Set(true);
   }
-  ASSERT_TRUE(world.RunUntil([&] { return std::ranges::none_of(others, &Machine::running); }, 60s));
+  ASSERT_TRUE(world.RunUntil([&] { return std::ranges::none_of(two_, &Machine::running); }, 60s));
   EXPECT_LT(Write(box), 100ms);
-  for (Machine* notary : others) notary->dead = false;
+  for (Machine* notary : two_) notary->dead = false;
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(Notaries, OneThatMissedTheNoteMisleadsNobody) {
+TEST_P(Notaries, OneThatMissedTheNoteMisleadsNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   Maroon({others[0]});
@@ -177,7 +204,7 @@ TEST_F(Notaries, OneThatMissedTheNoteMisleadsNobody) {
   EXPECT_FALSE(IsThere());
 }
 
-TEST_F(Notaries, AnswersToAnEarlierQuestionDoNotCount) {
+TEST_P(Notaries, AnswersToAnEarlierQuestionDoNotCount) {
   Fetch(chunk);
   Fetch(chunk);
   const Duration late_at = world.now() + 50ms;
@@ -193,7 +220,7 @@ TEST_F(Notaries, AnswersToAnEarlierQuestionDoNotCount) {
   EXPECT_FALSE(IsThere());
 }
 
-TEST_F(Notaries, AWriteOutdatesOnlyTheChunksInLineWithIt) {
+TEST_P(Notaries, AWriteOutdatesOnlyTheChunksInLineWithIt) {
   Fetch({{0, 1}, {0, 10}, {2, 4}});
   Write({{0, 2}, {0, 10}, {4, 16}});
   EXPECT_TRUE(IsThere());
@@ -233,7 +260,7 @@ TEST(LaggingMember, IsWaitedForUnlessItsChunksOwnerHasJustRestarted) {
   EXPECT_TRUE(cases.contains(false));
 }
 
-TEST_F(Notaries, HeldCellsAreAsOldAsTheirOldestPart) {
+TEST_P(Notaries, HeldCellsAreAsOldAsTheirOldestPart) {
   const Box box = ChunkOf(others[0]);
   Fetch(scenario.whole_step);
   EXPECT_TRUE(IsThere());
@@ -244,7 +271,7 @@ TEST_F(Notaries, HeldCellsAreAsOldAsTheirOldestPart) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(Notaries, HeldCellsAreAsOldAsTheirOldestPartWheneverItsNodeBeginsToLag) {
+TEST_P(Notaries, HeldCellsAreAsOldAsTheirOldestPartWheneverItsNodeBeginsToLag) {
   for (int round = 0; round < 12; ++round) {
     Machine* lagging = others[round % 2];
     const Box box = ChunkOf(lagging);
@@ -264,7 +291,7 @@ TEST_F(Notaries, HeldCellsAreAsOldAsTheirOldestPartWheneverItsNodeBeginsToLag) {
 }
 
 // The node that lags is right about its own step, but its version is older than the other's write.
-TEST_F(Notaries, AReadOfSeveralStepsIsNotTakenBackToTheVersionOfANodeThatLags) {
+TEST_P(Notaries, AReadOfSeveralStepsIsNotTakenBackToTheVersionOfANodeThatLags) {
   ArraySpec spec = Scenario::Tiles();
   spec.name = "by-time";
   spec.shape = {7, 2, 2};
@@ -284,7 +311,7 @@ TEST_F(Notaries, AReadOfSeveralStepsIsNotTakenBackToTheVersionOfANodeThatLags) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, TheyDoNotSpeakForAStepThatIsBeingWritten) {
+TEST_P(Notaries, TheyDoNotSpeakForAStepThatIsBeingWritten) {
   Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
   scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
   const Box box{{2, 3}, {0, 1}, {0, 1}};
@@ -300,7 +327,7 @@ TEST_F(Notaries, TheyDoNotSpeakForAStepThatIsBeingWritten) {
   EXPECT_EQ(scenario.Total("notes"), notes);
 }
 
-TEST_F(Notaries, AMemberThatLagsTakesABarrierForAStepThatIsBeingWritten) {
+TEST_P(Notaries, AMemberThatLagsTakesABarrierForAStepThatIsBeingWritten) {
   Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
   scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
   Box box = ChunkAwayFrom({committer});
@@ -321,7 +348,7 @@ TEST_F(Notaries, AMemberThatLagsTakesABarrierForAStepThatIsBeingWritten) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, ARestartOfAllForgetsNoOverwrite) {
+TEST_P(Notaries, ARestartOfAllForgetsNoOverwrite) {
   Fetch(chunk);
   reader->process.Freeze();
   Write(chunk);
@@ -338,7 +365,7 @@ TEST_F(Notaries, ARestartOfAllForgetsNoOverwrite) {
 }
 
 // No new panel can be seated meanwhile.
-TEST_F(Notaries, OneThatHasRestartedDoesNotAnswerForItsPast) {
+TEST_P(Notaries, OneThatHasRestartedDoesNotAnswerForItsPast) {
   Fetch(chunk);
   reader->process.Freeze();
   Write(chunk);
@@ -350,7 +377,7 @@ TEST_F(Notaries, OneThatHasRestartedDoesNotAnswerForItsPast) {
 }
 
 // The new one has no marks at all until its nodes have passed another barrier.
-TEST_F(Notaries, ANewPanelDoesNotSpeakForCellsFromBeforeIt) {
+TEST_P(Notaries, ANewPanelDoesNotSpeakForCellsFromBeforeIt) {
   Fetch(chunk);
   const std::shared_ptr<ReadAhead> old = ahead;
   reader->process.Freeze();
@@ -372,7 +399,7 @@ TEST_F(Notaries, ANewPanelDoesNotSpeakForCellsFromBeforeIt) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(Notaries, ANoteWhoseBatchNeverLandsCostsBarriersOnlyUntilTheNextRecord) {
+TEST_P(Notaries, ANoteWhoseBatchNeverLandsCostsBarriersOnlyUntilTheNextRecord) {
   const Box box = ChunkAwayFrom({committer});
   world.network().Cut(committer->host, SimLogStore::kHost);
   scenario.Write(writer, box);
@@ -388,7 +415,7 @@ TEST_F(Notaries, ANoteWhoseBatchNeverLandsCostsBarriersOnlyUntilTheNextRecord) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, AWindowThatMovesTakesOnlyTheStepsThatItDrops) {
+TEST_P(Notaries, AWindowThatMovesTakesOnlyTheStepsThatItDrops) {
   const std::uint64_t array = scenario.array.id;
   Box box = ChunkOf(others[0]);
   Edit(edit::Publish{array, 0, 2});
@@ -407,7 +434,7 @@ TEST_F(Notaries, AWindowThatMovesTakesOnlyTheStepsThatItDrops) {
   EXPECT_EQ(AskDirectly(others[0], box, false).message(), "");
 }
 
-TEST_F(Notaries, ASeriesFromASecondLayoutHasEveryOverwrite) {
+TEST_P(Notaries, ASeriesFromASecondLayoutHasEveryOverwrite) {
   const ArrayId array{scenario.array.id};
   const std::vector<std::int64_t> chunks{2, 10, 16};
   const Box series = scenario.array.Slab(0, 2);
@@ -434,7 +461,7 @@ TEST_F(Notaries, ASeriesFromASecondLayoutHasEveryOverwrite) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, HeldCellsOfASnapshotNeedNone) {
+TEST_P(Notaries, HeldCellsOfASnapshotNeedNone) {
   Witness& witness = scenario.testbed.witness;
   const TakenSnapshot snapshot = *world.Run(witness.Snapshot(admin, "kept"));
   scenario.testbed.lasting_snapshots.push_back(snapshot);
@@ -453,14 +480,14 @@ TEST_F(Notaries, HeldCellsOfASnapshotNeedNone) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(Notaries, NoneOfAnEarlierLifeSpeaksAfterARecovery) {
+TEST_P(Notaries, NoneOfAnEarlierLifeSpeaksAfterARecovery) {
   world.Run(scenario.testbed.Flush());
   Fetch(chunk);
   reader->process.Freeze();
   ASSERT_TRUE(world.Run(scenario.testbed.RecoverFromLossOfLog()));
   reader->process.Resume();
   EXPECT_FALSE(IsThere());
-  EXPECT_EQ(scenario.Notaries().size(), 3);
+  EXPECT_EQ(scenario.Notaries().size(), seats_);
 }
 
 // The user holds cells, and their owner hears no more of the log.

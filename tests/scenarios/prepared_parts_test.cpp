@@ -1,4 +1,5 @@
 // What may happen between a part's staging and its commit.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/write/tickets.h"
@@ -43,8 +44,10 @@ TEST(PreparedParts, AreCopiedToAMemberThatCameLater) {
   EXPECT_TRUE(status.ok()) << status.message();
 }
 
+// That a drain leaves them behind is a known issue, so the first check is expected to fail.
 TEST(PreparedParts, DoNotCommitOnceBothOfTheirNodesAreGone) {
   const Status status = CommitAfterDraining(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
   EXPECT_NE(status.message().find("a ticket is stale"), std::string::npos) << status.message();
 }
 

@@ -8,7 +8,8 @@ namespace upwell::sim {
 namespace {
 
 TEST(Rerunning, AnySequenceOfAppendsAndRestartsMatchesAPlainCopy) {
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+  std::int64_t gaps_filled = 0;
+  for (std::uint64_t seed = 1; seed <= 14; ++seed) {
     Scenario scenario(Scenario::Nodes(3), seed);
     Testbed& testbed = scenario.testbed;
     scenario.world.Run(AppendAndRestart(testbed, testbed.client, "rerun", /*moves=*/80,
@@ -16,7 +17,9 @@ TEST(Rerunning, AnySequenceOfAppendsAndRestartsMatchesAPlainCopy) {
     EXPECT_EQ(testbed.witness.outcomes[fmt::format("rerunning: {}", CodeName(Code::kOk))], 1);
     EXPECT_GT(testbed.witness.outcomes["freed steps written again"], 0);
     EXPECT_EQ(scenario.Finish(), "") << "seed " << seed;
+    gaps_filled += testbed.witness.outcomes["gaps filled"];
   }
+  EXPECT_GT(gaps_filled, 0);
 }
 
 }  // namespace

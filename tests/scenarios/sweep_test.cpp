@@ -158,6 +158,61 @@ TEST_F(SeriesAtAPoint, IsPrefetchedByTheNodesThoughTheClientGuessesToo) {
   EXPECT_GE(job.reader->stats().ahead_bytes, 12 * 4);
 }
 
+// Each step is one chunk of 640 KiB, which is in its owner's memory.
+class LargeSlices : public SeriesAtAPoint {
+ protected:
+  static constexpr std::int64_t kMaps = 40;
+  static Box Map(std::int64_t step) { return {{step, step + 1}, {0, 320}, {0, 512}}; }
+
+  LargeSlices() {
+    process_->budget_bytes = 64 * kMiB;
+    Client& client = scenario_.testbed.client;
+    const ArraySpec spec{.name = "maps",
+                         .shape = {kMaps, 320, 512},
+                         .dtype = "uint32",
+                         .chunks = {1, 320, 512},
+                         .dims = {"time", "lat", "lon"},
+                         .order = "time",
+                         .partition = {"lat"}};
+    UPWELL_CHECK(world_.Run(Commit(client, {.edits = {edit::CreateArray{spec}}})).ok());
+    const Job job = Open(ReadAhead::Kind::kGuessed, "maps");
+    const std::vector<std::uint32_t> cells(Map(0).cell_count(), 7);
+    scenario_.cluster.on_durable = {};
+    for (std::int64_t step = 0; step < kMaps; ++step) {
+      const BoxWrite write{Raw(job.reader->array_id()), Map(step), std::as_bytes(std::span(cells))};
+      UPWELL_CHECK(world_.Run(Commit(client, {.writes = {write}})).ok());
+    }
+    RequestsOfASweep(1ms);
+  }
+
+  // Each read follows a guess of another reader, which waited that long for a disk.
+  std::int64_t RequestsOfASweep(Duration think, Duration disk_wait = {}) {
+    Job job = Open(ReadAhead::Kind::kGuessed, "maps");
+    const std::int64_t before = scenario_.Total("read_requests");
+    for (std::int64_t step = 0; step < kMaps; ++step, world_.RunFor(think)) {
+      user_.client->guesses().NoteFetch(20ms, Tier::kDisk, disk_wait, user_.process.Now());
+      Read(job, {Map(step)});
+    }
+    already_there_ = job.reader->stats().already_there;
+    return scenario_.Total("read_requests") - before;
+  }
+
+  std::int64_t already_there_ = 0;
+};
+
+TEST_F(LargeSlices, ShareTheirRequestsAtAnyPace) {
+  for (const Duration think : {100ms, 2000ms}) {
+    EXPECT_LE(RequestsOfASweep(think), kMaps * 2 / 3);
+    EXPECT_GE(already_there_, kMaps - 2);
+  }
+}
+
+TEST_F(LargeSlices, TravelAloneWhileGuessesWaitForLoads) {
+  RequestsOfASweep(100ms, 15ms);  // The earlier guesses take some time to be outweighed.
+  EXPECT_GE(RequestsOfASweep(100ms, 15ms), kMaps);
+  EXPECT_GE(already_there_, kMaps - 2);
+}
+
 // A job sweeps through the middle steps, and every call to the log takes 100 ms.
 class SlowLog : public Sweep {
  protected:

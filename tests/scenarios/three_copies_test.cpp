@@ -226,5 +226,21 @@ TEST(ThreeCopies, AnOldLogIsNoticedWithoutTwoMachines) {
   }));
 }
 
+// Its node is expelled, and registers again at once.
+TEST(ThreeCopies, ADiskThatStillHangsHoldsUpNoLaterCommit) {
+  for (std::size_t victim = 0; victim < 3; ++victim) {
+    CopiesStory story(3, 3);
+    auto& disk = story.cluster.machines[victim].disk.conditions;
+    const auto usual = std::exchange(disk.latency, {20s, 20s});
+    const Duration began = story.world.now();
+    while (story.world.now() < began + 3s)
+      ASSERT_TRUE(story.Await(story.Write(story.user, story.whole_step)).ok());
+    EXPECT_LT(Seconds(story.world.now() - began), 4) << victim;
+    disk.latency = usual;
+    story.world.RunFor(20s);
+    EXPECT_EQ(story.Finish(), "");
+  }
+}
+
 }  // namespace
 }  // namespace upwell::sim

@@ -28,7 +28,7 @@ def real_step(how: str, trial: Trial) -> Results:
     common += [f"--period={PERIOD_S}", "--window=3", "--steps", *STEPS]
 
     def start(phase: str, hosts: list[str], *flags: str) -> "list[partial[Json]]":
-        words = [sys.executable, "-m", "suites.real_step", phase, *common, *flags]
+        words = [sys.executable, "-m", "driver.real_step", phase, *common, *flags]
 
         def figures(name: str, process: "subprocess.Popen[bytes]") -> Json:
             process.wait()

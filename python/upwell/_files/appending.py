@@ -19,9 +19,9 @@ from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, spool
 from upwell._catalog import HOLDS_KEY, Contents, join, parent_of
 from upwell._commit import Draft, check_write_size, commit
-from upwell._exact_times import misread, note_exact, noted_clock
+from upwell._exact_times import misread, note_exact, note_rough_files, noted_clock
 from upwell._files import narrowing, netcdf_source, overwrites, ranks, series
-from upwell._files.instants import exact_steps
+from upwell._files.instants import exact_steps, singles_of
 from upwell._files.labels import grid_variables
 from upwell._files.packing import FACTORS
 from upwell._files.recoding import Share, coding, counted_with, encoded_as
@@ -35,7 +35,7 @@ from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._staging import Staging
 from upwell._steps import all_steps, withdrawn_steps
-from upwell._views.clocks import Clock
+from upwell._views.clocks import Clock, Singles
 from upwell.errors import ShapeChanged, Unavailable
 
 # Each attempt is lost to another client's append.
@@ -71,7 +71,7 @@ def _facts(info: _native.ArrayInfo) -> tuple[Any, ...]:
     return info.id, info.spec.shape, info.spec.attributes, info.restarts, withdrawn_steps(info)
 
 
-def _as_source(session: Session, name: str, infos: dict[str, _native.ArrayInfo]) -> Source:
+def as_source(session: Session, name: str, infos: dict[str, _native.ArrayInfo]) -> Source:
     source = Source(f"the dataset {name!r}")
     for path, info in infos.items():
         spec, array = info.spec, Array(session, session.open_array(info.id))
@@ -164,8 +164,10 @@ def _read_spans(cells: Cells, spans: Sequence[range], box: Box) -> NDArray[Any]:
 
 
 def _standing(stored: Source, contents: Contents, dim: str) -> Source:
-    """Each variable, without the steps that an append may take, and without its dropped ones."""
-    ends = {at: run.next_step for at, run in runs_along(contents, dim).items()}
+    """Each variable, without the steps that an append may take, and without its dropped ones. In a
+    run that has an interval it may take a gap, so there only the client judges its times."""
+    runs = runs_along(contents, dim)
+    ends = {at: 0 if contents.has_interval(dim) else run.next_step for at, run in runs.items()}
     variables = dict(stored.schema.variables)
     for path, own in variables.items():
         if (end := ends.get(parent_of(path))) is not None:
@@ -210,7 +212,7 @@ class Append:
             self._around = Surroundings(self.session, Contents.fetch(self.session, self.name))
             ranks.check_one_rank(files, _attributes.decode(self._around.contents.attributes))
             self._infos = infos_by_path(self._around.contents)
-            self._stored = _as_source(self.session, self.name, self._infos)
+            self._stored = as_source(self.session, self.name, self._infos)
             self._recoded: dict[str, Share] = {}
             with contextlib.suppress(Overtaken, ShapeChanged):
                 return self._attempt(files, dim, sort)
@@ -372,7 +374,7 @@ class Append:
         self, info: _native.ArrayInfo, files: Sequence[Source], path: str, _: Box
     ) -> Difference | None:
         is_own = path in self._infos
-        stored = self._stored if is_own else _as_source(self.session, info.spec.name, {path: info})
+        stored = self._stored if is_own else as_source(self.session, info.spec.name, {path: info})
         other = series.first_to_differ(self.pool, [stored, *files], path)
         if other and narrowing.is_narrowed(info.spec):
             array = Array(self.session, self.session.open_array(info.id))
@@ -410,6 +412,7 @@ class Append:
         steps: dict[str, NDArray[Any]] = {}
         kept: set[str] = set()
         exact: dict[str, NDArray[Any]] = {}
+        singles: dict[str, Singles] = {}
         named = dim or files[0].schema.only_unlimited()
         for given in series.families(files):
             paths = given[0].cells.keys() & self._stored.cells.keys()
@@ -429,6 +432,7 @@ class Append:
                     raise ValueError(f"files of different variables differ in {path!r}")
                 if cells is not None and cells.ndim == 1 and path.rpartition("/")[2] == dim:
                     exact[path] = cells[exact_steps(family, joined.cells[path].parts[1:], path)]
+                    singles[path] = singles_of(family, path)
         runs = runs_along(self._around.contents, str(dim))
         held = {
             runs[group].name
@@ -461,6 +465,7 @@ class Append:
                 draft.expect_labels(info)
             for path, info in infos_by_path(now).items():
                 if path in exact:
+                    note_rough_files(self.session, draft.edits, info, singles[path], steps[path])
                     note_exact(self.session, draft.edits, info, noted_clock(info.spec), exact[path])
                     draft.judged_times.add(info.id)
             values = {path or next(iter(now.arrays)): cells for path, cells in steps.items()}

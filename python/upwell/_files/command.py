@@ -8,7 +8,7 @@ import logging
 import os
 import re
 import sys
-from typing import Any
+from typing import Any, NoReturn
 
 import upwell
 
@@ -21,6 +21,8 @@ NAME appears only once it is whole. Run the same command again to resume.
 Example:
   upwell import run/*.nc --name ocean --chunks time=1,lat=256,lon=256
   upwell import run/tomorrow.nc --name ocean --append
+  upwell import 'out/ocean_*.nc' ocean --follow    # goes on as files appear and grow
+  upwell import 'out/{cycle}/{member}/*.grib2' forecast --follow
   upwell import gfs.*.grib2 forcing    # NAME may also come last
 """
 _ATTACH_HELP = """\
@@ -128,6 +130,7 @@ def _parser() -> argparse.ArgumentParser:
         ("--discard-writes", "let --replace discard writes to NAME"),
     ]:
         adds["attach"](flag, action="store_true", help=text)
+    adds["import"]("--follow", action="store_true", help="go on, and publish each finished step")
     adds["import"](
         "--chunks",
         type=lengths,
@@ -167,6 +170,17 @@ def _parser() -> argparse.ArgumentParser:
     return parser
 
 
+def _follow(cluster: upwell.Cluster, options: dict[str, Any]) -> NoReturn:
+    # A reader's lock would make the model's next opening fail. HDF5 reads this as it is loaded.
+    os.environ["HDF5_USE_FILE_LOCKING"] = "FALSE"
+    from upwell._follow.follower import follow
+
+    logging.basicConfig(format="upwell import: %(message)s")
+    logging.getLogger("upwell.follow").setLevel(logging.INFO)
+    unused = ("append", "progress", "replace", "keep_order")
+    follow(cluster=cluster, **{key: own for key, own in options.items() if key not in unused})
+
+
 def main(words: list[str]) -> int:
     """Returns the exit code."""
     options = vars((parser := _parser()).parse_args(words))
@@ -180,6 +194,9 @@ def main(words: list[str]) -> int:
         options["name"] = last = options["sources"].pop()
         if not options["sources"] or glob.has_magic(last) or os.path.lexists(last):
             parser.error(f"{last} may be a source; pass --name to name the dataset")
+    follows = verb == "import" and options.pop("follow")
+    if follows and (options["replace"] or options["keep_order"]):
+        parser.error("--follow goes on from NAME's times, so it takes no --replace or --keep-order")
     archive, at = options.pop("archive", None), options.pop("at", None)
     address, credentials = options.pop("cluster"), options.pop("credentials")
     if address if archive else at:
@@ -188,6 +205,8 @@ def main(words: list[str]) -> int:
     gc.set_threshold(GC_THRESHOLD)
     atexit.register(gc.freeze)
     try:
+        if follows:
+            _follow(upwell.connect(address, credentials=credentials), options)
         run = getattr(upwell, f"{verb}_files")
         if archive:
             cluster = upwell.open_archive(archive, at=at)

@@ -21,7 +21,8 @@ GRIB_SIGNATURE = rb"(?!CDF|\x89HDF).*GRIB"  # A bulletin's heading may come firs
 _NETCDF_SUFFIXES = {".nc", ".nc3", ".nc4", ".cdf", ".netcdf"}
 _COMPRESSED_SUFFIXES = {".gz", ".bz2", ".xz", ".zst", ".z"}
 _REPOSITORY_MARKS = "repo", "refs/branch.main/ref.json"
-_SIGNATURES = (*classic.SIGNATURES, b"\x89HDF")
+_HDF5_SIGNATURE = b"\x89HDF"
+_SIGNATURES = (*classic.SIGNATURES, _HDF5_SIGNATURE)
 
 
 def _has_signature(file: AnyPath) -> bool:
@@ -31,6 +32,12 @@ def _has_signature(file: AnyPath) -> bool:
         return file.read(0, 4) in _SIGNATURES
     with file.open("rb") as raw:
         return raw.read(4) in _SIGNATURES
+
+
+def is_hdf5(file: str) -> bool:
+    with contextlib.suppress(FileNotFoundError), open(file, "rb") as raw:
+        return raw.read(4) == _HDF5_SIGNATURE
+    return False
 
 
 def has_metadata(folder: AnyPath) -> bool:
@@ -81,7 +88,7 @@ def is_grib(file: Path) -> bool:
         return bool(re.match(GRIB_SIGNATURE, raw.read(128), re.DOTALL))
 
 
-def _is_netcdf(file: AnyPath) -> bool:
+def is_netcdf(file: AnyPath) -> bool:
     """By its name too, so that a damaged or compressed file is refused rather than passed over."""
     stem, suffix = os.path.splitext(file.name.lower())
     suffix = os.path.splitext(stem)[1] if suffix in _COMPRESSED_SUFFIXES else suffix
@@ -97,7 +104,7 @@ def _inside(folder: AnyPath) -> list[AnyPath]:
         return [folder]
     entries: list[AnyPath] = sorted(folder.iterdir(), key=lambda entry: entry.name)
     kinds = [(entry, entry.is_dir()) for entry in entries]
-    files = [entry for entry, is_dir in kinds if not is_dir and _is_netcdf(entry)]
+    files = [entry for entry, is_dir in kinds if not is_dir and is_netcdf(entry)]
     for entry in () if files else entries:  # Beside files, no folder would be a source.
         if not entry.name.startswith(".") and leads_nowhere(entry):
             raise ValueError(f"{entry} is a broken link; mend it, or name the files without it")

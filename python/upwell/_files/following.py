@@ -1,10 +1,8 @@
 """Finds the steps that an attached Zarr store has gained."""
 
-import functools
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from concurrent.futures import Executor
 from dataclasses import replace
-from typing import Any
 
 import numpy as np
 
@@ -12,8 +10,9 @@ from upwell import _native
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order
 from upwell._files import series
 from upwell._files.labels import grid_variables
+from upwell._files.records import moved, steps_of
 from upwell._files.remote import attached_files
-from upwell._files.source import Cells, Part, Source
+from upwell._files.source import Part, Source
 from upwell._fills import markers
 from upwell._schema import Variable
 from upwell._session import Session
@@ -44,28 +43,6 @@ def last_stores(session: Session, infos: Infos) -> dict[str, tuple[str, int]]:
     }
 
 
-def _moved(box: Box, axis: int, steps: int) -> Box:
-    return (*box[:axis], slice(box[axis].start + steps, box[axis].stop + steps), *box[axis + 1 :])
-
-
-def _read_from(read: Callable[[Box], Any], axis: int, start: int, box: Box) -> Any:
-    return read(_moved(box, axis, start))
-
-
-def _steps_of(source: Source, dim: str, start: int, stop: int) -> Source:
-    """Only the variables that lie along `dim`, and only those steps."""
-    result = Source(source.file, replace(source.schema, variables={}))
-    for path, own in source.schema.variables.items():
-        if dim in own.dims:
-            axis, (part,) = own.dims.index(dim), source.cells[path].parts
-            shape = (*own.shape[:axis], stop - start, *own.shape[axis + 1 :])
-            reader = functools.partial(_read_from, part.reader, axis, start)
-            stored = part.stored and replace(part.stored, skipped_steps=start)
-            result.schema.variables[path] = replace(own, shape=shape)
-            result.cells[path] = Cells([part.but(reader=reader, stored=stored)])
-    return result
-
-
 def _first_gap(part: Part, variable: Variable, axis: int, box: Box) -> int | None:
     cells = part.read(box)
     if cells.dtype.kind == "O":
@@ -82,7 +59,7 @@ def check_written(pool: Executor, window: int, store: Source, gained: Source, di
         own, axis = store.schema.variables[path], new.dims.index(dim)
         known, (part,) = own.shape[axis] - new.shape[axis], store.cells[path].parts
         block = grown(own.source_chunks or own.shape, new.shape, own.dtype.itemsize, BLOCK_BYTES)
-        tasks = ((part, own, axis, _moved(box, axis, known)) for box in boxes(new.shape, block))
+        tasks = ((part, own, axis, moved(box, axis, known)) for box in boxes(new.shape, block))
         for step in in_order(pool, _first_gap, tasks, window):
             if step is not None:
                 raise ValueError(
@@ -121,8 +98,8 @@ def _check_begins(
                 first, is_compared = info.source.stop, True
             first = max([first, start, *(run.stop for run in info.dropped)])
             pair = [
-                _steps_of(dataset, dim, first, length),
-                _steps_of(store, dim, first - start, length - start),
+                steps_of(dataset, dim, first, length),
+                steps_of(store, dim, first - start, length - start),
             ] * (first < length and is_compared)
         if pair and series.first_to_differ(pool, pair, path):
             raise ValueError(
@@ -166,4 +143,4 @@ def new_steps(
         return None
     ((dim, start, known, length),) = gained
     _check_begins(pool, dataset, infos, store, dim, start, is_untouched)
-    return _steps_of(store, dim, known, length), dim
+    return steps_of(store, dim, known, length), dim

@@ -228,10 +228,11 @@ def _field(place: Place, message: Any) -> Field:
     )
 
 
-def _check_gaps(file: str, starts: list[int]) -> None:
+def _check_gaps(file: str, starts: list[int], offset: int) -> None:
     """ecCodes passes over a message whose first bytes are damaged, as it does over a heading."""
     with open(file, "rb") as raw:
-        for start in [*starts, os.path.getsize(file)]:
+        raw.seek(offset)
+        for start in starts:
             gap = raw.read(max(0, start - raw.tell()))
             if (
                 gap.rstrip(b"\0").endswith(b"7777")
@@ -245,14 +246,22 @@ def _check_gaps(file: str, starts: list[int]) -> None:
             raw.seek(start + int.from_bytes(head[4:7] if is_old else head[8:]))
 
 
-def fields_in(file: str) -> list[Field]:
-    with _reading(file) as messages:
+def _until_torn(messages: Iterator[Any]) -> Iterator[Any]:
+    with contextlib.suppress(_eccodes().PrematureEndOfFileError):
+        yield from messages
+
+
+def fields_in(file: str, start: int = 0, *, is_growing: bool = False) -> list[Field]:
+    """Those from the byte `start` on. The last message of a growing file may be unfinished."""
+    with _reading(file, start) as messages:
+        whole = _until_torn(messages) if is_growing else messages
         fields = [
             _field(Place(file, offset, number), message)
-            for offset, own in itertools.groupby(messages, lambda m: m.get("offset", ktype=int))
+            for offset, own in itertools.groupby(whole, lambda m: m.get("offset", ktype=int))
             for number, message in enumerate(own)
         ]
-        _check_gaps(file, [field.place.offset for field in fields if not field.place.field])
+        starts = [field.place.offset for field in fields if not field.place.field]
+        _check_gaps(file, starts + [os.path.getsize(file)] * (not is_growing), start)
     return fields
 
 

@@ -115,7 +115,7 @@ def _signs(name: str, fields: Sequence[Field]) -> dict[str, str]:
 
 def _check_same_kind(new: Mapping[str, Any], file: str, stored: Array) -> None:
     """A name tells kinds apart only within one import."""
-    if "GRIB_stepType" not in (old := dict(stored.attrs)):
+    if "GRIB_stepType" not in (old := stored.attrs.asdict()):
         return
     keys = ["GRIB_typeOfLevel", "GRIB_stepType", "GRIB_variant"]
     keys += sorted(old.keys() & {"GRIB_paramId", "GRIB_product", "GRIB_surfaces"})
@@ -161,8 +161,8 @@ class _Builder:
         )
 
     def _may_hold(self, name: str) -> bool:
-        """A dataset from an earlier release lacks some labels, and an append adds no array."""
-        return not self._stored or name in self._stored
+        """A dataset from an earlier release lacks some labels of what it has."""
+        return name in self._stored or name.rpartition("_")[0] not in self._stored
 
     def _stored_axis(self, variable: str, stem: str, labels: list[Any]) -> str:
         """The coordinate that the stored variable has for these members or levels, if any."""
@@ -253,12 +253,26 @@ def scan(
     pool: Executor, files: Sequence[str], skip: Collection[str], dim: str | None, stored: Stored
 ) -> Source:
     """`dim` is that of the steps. It stays a dimension even if it has one label."""
-    if dim not in (None, *_ATTRS):
-        raise ValueError(f"GRIB files are joined along one of {[*_ATTRS]}, not {dim!r}")
-    named = _by_name([*itertools.chain(*pool.map(grib_messages.fields_in, files))])
-    variables = {n: own for n, own in named.items() if n not in skip and own[0].kind[0] not in skip}
+    check_dim(dim)
+    variables = variables_of([*itertools.chain(*pool.map(grib_messages.fields_in, files))], skip)
     if not variables:
         raise ValueError(f"{files[0]} has no fields to import")
+    return source_of(pool, variables, dim, stored)
+
+
+def check_dim(dim: str | None) -> None:
+    if dim not in (None, *_ATTRS):
+        raise ValueError(f"GRIB files are joined along one of {[*_ATTRS]}, not {dim!r}")
+
+
+def variables_of(fields: Sequence[Field], skip: Collection[str]) -> dict[str, list[Field]]:
+    named = _by_name(fields).items()
+    return {name: own for name, own in named if name not in skip and own[0].kind[0] not in skip}
+
+
+def source_of(
+    pool: Executor, variables: Mapping[str, list[Field]], dim: str | None, stored: Stored
+) -> Source:
     fields = [*itertools.chain(*variables.values())]
     builder = _Builder(pool, fields, _only_grid(pool, variables), dim, stored)
     described = pool.map(grib_messages.attributes, [own[0].place for own in variables.values()])

@@ -30,12 +30,41 @@ def opened(file: str) -> Iterator[Any]:
         yield raw
 
 
+def dataset_at(raw: Any, path: str) -> Any:
+    """What holds the variable that netCDF shows under that path."""
+    group, _, name = path.rpartition("/")
+    renamed = f"{group}/{RENAMED}{name}".encode()
+    return h5d.open(raw, renamed if raw.links.exists(renamed) else f"{group}/{name}".encode())
+
+
 def dataset_of(raw: Any, variable: Any) -> Any:
-    """What holds a variable of netCDF4's."""
-    group = variable.group().path.rstrip("/")
-    renamed = f"{group}/{RENAMED}{variable.name}".encode()
-    is_renamed = raw.links.exists(renamed)
-    return h5d.open(raw, renamed if is_renamed else f"{group}/{variable.name}".encode())
+    return dataset_at(raw, f"{variable.group().path.rstrip('/')}/{variable.name}")
+
+
+def stored_indices(dataset: Any, axis: int) -> NDArray[np.bool_] | None:
+    """Along an axis, whether each index has room for all its cells in the file. None if cells that
+    were never written read as fill."""
+    creation, shape = dataset.get_create_plist(), dataset.shape or (1,)
+    if creation.get_fill_time() != h5d.FILL_TIME_NEVER:
+        return None
+    if creation.get_layout() != h5d.CHUNKED:
+        return np.full(shape[axis], bool(dataset.get_storage_size()))
+    chunks = creation.get_chunk()
+    counts = [-(-length // own) for length, own in zip(shape, chunks, strict=True)]
+    found = np.bincount(chunks_of(dataset)[:, 3 + axis] // chunks[axis], minlength=counts.pop(axis))
+    return np.repeat(found >= max(1, np.prod(counts)), chunks[axis])[: shape[axis]]
+
+
+def byte_ranges(dataset: Any, axis: int | None, index: int) -> list[range]:
+    """Where the file has the cells at that index along an axis, and perhaps others."""
+    creation = dataset.get_create_plist()
+    if creation.get_layout() != h5d.CHUNKED:
+        start = dataset.get_offset()
+        return [] if start is None else [range(start, start + dataset.get_storage_size())]
+    rows = chunks_of(dataset)
+    if axis is not None:
+        rows = rows[rows[:, 3 + axis] == index - index % creation.get_chunk()[axis]]
+    return [range(start, start + size) for start, size in rows[:, :2].tolist()]
 
 
 def lost_source(dataset: Any, file: str) -> str | None:

@@ -19,7 +19,7 @@ from upwell._blocks import BLOCK_BYTES, Box, all_fill, boxes, grown, in_order, s
 from upwell._catalog import Contents
 from upwell._cluster import Cluster
 from upwell._commit import Draft, commit
-from upwell._files import appending, grib_source, netcdf_source, ranks, series, zarr_source
+from upwell._files import appending, grib_source, netcdf_source, ranks, records, series, zarr_source
 from upwell._files.finding import StrPath, expand, is_grib, is_repository, is_store
 from upwell._files.progress import progress_bar
 from upwell._files.source import Cells, Source
@@ -169,6 +169,8 @@ def import_files(
         scanned = [own.scan(skip) for own in commits]
         scanned = scanned or _scan_all(pool, files, skip, dim, append, stored, session)
         if staging is None:
+            if stored and not keep_order:
+                scanned = records.without_stored(pool, session, stored, scanned, dim)
             with progress_bar(name, None, progress) as bar:
                 steps = appending.Append(session, name, pool, 2 * workers, check_files, bar.update)
                 steps.run(scanned, dim, not keep_order)

@@ -8,13 +8,14 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from upwell._exact_times import exact_spans, misread, without_drift
+from upwell._exact_times import exact_spans
 from upwell._files import times
 from upwell._files.packing import SCALING, unpacked
 from upwell._files.recoding import coding
 from upwell._files.source import Part, Source, read_each
-from upwell._fills import NOT_A_TIME, has_time_units, markers
-from upwell._views.clocks import EXACT_NOTE, ROUGH_NOTE, Clock
+from upwell._fills import NOT_A_TIME, has_time_units
+from upwell._spec import make_spec
+from upwell._views.clocks import EXACT_NOTE, ROUGH_NOTE, Clock, Singles
 
 # Files that were appended to a series may have counted from any hour. See `Clock.roughened`.
 _EARLIER_US = [hours * 3600 * 10**6 for hours in (600, 601, 602)]
@@ -87,6 +88,17 @@ def exact_steps(files: Sequence[Source], parts: Sequence[Part], path: str) -> ND
     return np.repeat([*map(is_exact, files)], [part.stop - part.start for part in parts])
 
 
+def singles_of(files: Sequence[Source], path: str) -> Singles:
+    """The float32 counts that their times are, or were."""
+    found: list[tuple[int, int]] = []
+    for file in files:
+        own = file.schema.variables[path]
+        is_rough = own.dtype == np.float32 or own.notes.get(ROUGH_NOTE)
+        if is_rough and (clock := Clock.of(coding(file, path), own.dtype)):
+            found += clock.noted(own.notes.get(ROUGH_NOTE)).as_source(own.dtype) or ()
+    return tuple(found)
+
+
 def note_exact_files(files: Sequence[Source], joined: Source) -> None:
     """Keeps the exact times of some files from passing for the float32 ones of others."""
     for path, own in joined.schema.variables.items():
@@ -94,9 +106,10 @@ def note_exact_files(files: Sequence[Source], joined: Source) -> None:
         if not (note and cells.axis is not None and own.dims == (path.rpartition("/")[2],)):
             continue
         exact = exact_steps(files, cells.parts, path)
-        if exact.any() and (clock := Clock.of(own.attrs, own.dtype)):
-            clock, counts = clock.noted(note), cells.read((slice(0, own.shape[0]),))
-            missing = markers(own.attrs, own.dtype)
-            old, new = (misread(clock, counts[which], missing) for which in (~exact, exact))
-            if spans := exact_spans(clock, old, without_drift(clock, new)):
+        if exact.any() and own.dtype.kind in "iuf":
+            counts = cells.read((slice(0, own.shape[0]),))
+            spec = make_spec(
+                path, own.shape, own.dtype, dims=own.dims, attrs=own.attrs, notes={ROUGH_NOTE: note}
+            )
+            if spans := exact_spans(spec, counts[~exact], counts[exact]):
                 joined.schema.variables[path] = replace(own, notes=own.notes | {EXACT_NOTE: spans})

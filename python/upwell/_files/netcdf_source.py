@@ -52,6 +52,11 @@ class _OpenFile:
 _open_shared = functools.lru_cache(MAX_OPEN_FILES)(_OpenFile)
 
 
+def forget_open_files() -> None:
+    """An open file goes on showing what it held when it was opened."""
+    _open_shared.cache_clear()
+
+
 def _complex_dtype(dtype: np.dtype[Any]) -> np.dtype[Any] | None:
     """What a compound type of a real and an imaginary part stands for. netCDF4's `auto_complex`
     would also take any last dimension of length 2 with a name such as "comp" for such a pair."""
@@ -194,7 +199,9 @@ def _check_virtual(source: Source, local: str, dataset: netCDF4.Dataset) -> None
                 )
 
 
-def _checked_header(file: str, local: str, dataset: netCDF4.Dataset) -> classic.Header | None:
+def _checked_header(
+    file: str, local: str, dataset: netCDF4.Dataset, may_be_short: bool
+) -> classic.Header | None:
     """The library reads zeros past the end of a classic file. HDF5 checks the length itself."""
     if not dataset.data_model.startswith("NETCDF3"):
         return None
@@ -202,7 +209,7 @@ def _checked_header(file: str, local: str, dataset: netCDF4.Dataset) -> classic.
         raise ValueError(f"{file} holds no variables; if it is cut short, copy it again")
     with open(local, "rb") as raw:
         header, size_bytes = classic.read_header(raw), os.fstat(raw.fileno()).st_size
-    if header and header.file_bytes > size_bytes:
+    if header and header.file_bytes > size_bytes and not may_be_short:
         raise ValueError(f"{file} is cut short at {size_bytes} bytes; copy it again")
     return header
 
@@ -220,14 +227,14 @@ def unreadable(file: str, local: str, error: Exception) -> ValueError:
 
 @contextlib.contextmanager
 def scanning(
-    file: str, local: str, skip: Collection[str]
+    file: str, local: str, skip: Collection[str], *, may_be_short: bool = False
 ) -> Iterator[tuple[Source, netCDF4.Dataset, classic.Header | None]]:
     """What a file holds, while it is still open. `local` is its path, or that of a copy."""
     source = Source(file)
     workers.note_file(file)
     try:
         with _open(local) as dataset:
-            header = _checked_header(file, local, dataset)
+            header = _checked_header(file, local, dataset, may_be_short)
             _add_group(source, dataset, "", skip)
             _check_virtual(source, local, dataset)
             yield source, dataset, header

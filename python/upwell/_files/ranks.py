@@ -37,6 +37,11 @@ def _attrs(file: Source) -> Mapping[str, Any]:
     return root.attrs if (root := file.schema.groups.get("")) else {}
 
 
+def is_tile(file: Source) -> bool:
+    """Whether it holds only one rank's share of a grid, as NEMO or ROMS marks that."""
+    return bool(_place(_attrs(file))) or np.size(_attrs(file).get("partition", ())) == 4
+
+
 def _check_one_partition(files: Sequence[Source], stored: Mapping[str, Any]) -> None:
     """ROMS marks the tiles of its ranks so. They must not pass for steps."""
     owners = {"the dataset": stored} | {file.file: _attrs(file) for file in files}

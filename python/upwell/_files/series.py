@@ -89,7 +89,7 @@ def _text_dates(cells: NDArray[Any]) -> list[int] | None:
     return [int(re.sub(r"\D", "", text).ljust(_DATE_DIGITS, "0")) for text in known]
 
 
-def _labels(pool: Executor, files: Sequence[Source], path: str, dim: str) -> list[list[Any]]:
+def labels_in(pool: Executor, files: Sequence[Source], path: str, dim: str) -> list[list[Any]]:
     """Each file's known values of one variable, comparable with the others'."""
     shares = unify(pool, [with_dim(file, path, dim) for file in files], path, dim)
     if instants := float_instants(pool, files, path):
@@ -127,7 +127,7 @@ def _misfit(problem: str) -> ValueError:
 
 def _by_times(pool: Executor, files: Sequence[Source], paths: list[str], dim: str) -> list[Source]:
     """Each group may have a time of its own. All must put the files in the same order."""
-    given = {path: _labels(pool, files, path, dim) for path in paths}
+    given = {path: labels_in(pool, files, path, dim) for path in paths}
     fullest = max(given, key=lambda path: sum(map(bool, given[path])))
     ordered = _in_turn(fullest, given.pop(fullest), files)
     for path, labels in given.items():
@@ -141,29 +141,46 @@ def _by_times(pool: Executor, files: Sequence[Source], paths: list[str], dim: st
     return ordered
 
 
+def _own_labels(file: Source, dim: str) -> list[str]:
+    return [
+        path
+        for path, v in file.schema.variables.items()
+        if path.rpartition("/")[2] == dim and v.dims in ((), (dim,)) and v.dtype.kind in "iufMm"
+    ]
+
+
+def _text_clocks(file: Source, dim: str) -> list[str]:
+    """Such as WRF's `Times`."""
+    return [
+        path
+        for path, v in file.schema.variables.items()
+        if v.dtype.kind in "SU" and v.dims[:1] == (dim,) and len(v.dims) == 1 + (v.dtype == "S1")
+        if names_time(dim) or any(map(_TIME_NAME.fullmatch, (dim, path.rpartition("/")[2])))
+    ]
+
+
+def ordering_variables(file: Source, dim: str) -> list[str]:
+    """Those that may put its steps in order, the likeliest first."""
+    own = _own_labels(file, dim)
+    # Other times come before labels that are no times, since NEMO's are all zero.
+    return (
+        [path for path in own if _is_time(file, path)]
+        or [*_clocks(file, (dim,)), *own]
+        or [*_text_clocks(file, dim), *_counters(file, dim)]
+    )
+
+
 def _by_labels(pool: Executor, files: Sequence[Source], dim: str) -> list[Source] | None:
     """Sorts by the labels along `dim`, since names such as 10.nc and 2.nc sort wrongly.
 
     Returns None if there are no labels, and raises ValueError if they overlap.
     """
-    variables = files[0].schema.variables
-    own = [
-        path
-        for path, v in variables.items()
-        if path.rpartition("/")[2] == dim and v.dims in ((), (dim,)) and v.dtype.kind in "iufMm"
-    ]
-    if timed := [path for path in own if _is_time(files[0], path)]:
-        return _by_times(pool, files, timed, dim)
-    texts = [  # Such as WRF's `Times`.
-        path
-        for path, v in variables.items()
-        if v.dtype.kind in "SU" and v.dims[:1] == (dim,) and len(v.dims) == 1 + (v.dtype == "S1")
-        if names_time(dim) or any(map(_TIME_NAME.fullmatch, (dim, path.rpartition("/")[2])))
-    ]
+    paths, texts = ordering_variables(files[0], dim), _text_clocks(files[0], dim)
+    if any(_is_time(files[0], path) for path in _own_labels(files[0], dim)):
+        return _by_times(pool, files, paths, dim)
     overlap = None
-    # Other times come before labels that are no times, since NEMO's are all zero.
-    for path in [*_clocks(files[0], (dim,)), *own] or [*texts, *_counters(files[0], dim)]:
-        labels = _labels(pool, files, path, dim)
+    for path in paths:
+        labels = labels_in(pool, files, path, dim)
         try:
             if path not in texts or any(labels):
                 return _in_turn(path, labels, files)
@@ -176,7 +193,7 @@ def _by_labels(pool: Executor, files: Sequence[Source], dim: str) -> list[Source
     return None
 
 
-def _natural(name: str) -> list[int | str]:
+def natural(name: str) -> list[int | str]:
     return [int(part) if part.isdecimal() else part for part in re.split(r"(\d+)", name)]
 
 
@@ -357,13 +374,18 @@ def _concatenate(
     return result
 
 
+def stacked(pool: Executor, file: Source, dim: str) -> Source:
+    """The file as a series of one, which has the dimension even if the file has a scalar time."""
+    return file if file.schema.has(dim) else _concatenate(pool, [file], dim, _pinned([file], dim))
+
+
 def _series(pool: Executor, files: Sequence[Source], dim: str | None, sort: bool) -> Source:
     if len(files) == 1:
         return files[0]
     dim = dim or series_dim(pool, files)
     pinned = _pinned(files, dim)
     if sort:
-        files = _by_labels(pool, files, dim) or sorted(files, key=lambda f: _natural(f.file))
+        files = _by_labels(pool, files, dim) or sorted(files, key=lambda f: natural(f.file))
     note_exact_files(files, joined := _concatenate(pool, files, dim, pinned))
     return joined
 
@@ -390,7 +412,7 @@ def extend(
                 f"{ordered[0].file} comes before {stored.file} along {dim!r}; import the old and "
                 "new files together, or pass --keep-order to add it at the end"
             )
-        ordered = ordered or sorted(files, key=lambda file: _natural(file.file))
+        ordered = ordered or sorted(files, key=lambda file: natural(file.file))
         files = [file for file in ordered if file is not standing]
     return files, _concatenate(pool, [stored, *files], dim, pinned, agreed)
 

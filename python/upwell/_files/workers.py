@@ -67,6 +67,14 @@ class _Pool(ProcessPoolExecutor):
         return super().map(fn, *zip(*calls, strict=True), chunksize=batch)
 
 
+class Inline(Executor):
+    """For a worker, which does each task itself, at once."""
+
+    def submit(self, fn: Callable[..., T], /, *args: Any, **kwargs: Any) -> Future[T]:
+        (done := Future[T]()).set_result(fn(*args, **kwargs))
+        return done
+
+
 def _file_in_memory() -> int:
     """conda-forge's Pythons lack `os.memfd_create`."""
     file: int = ctypes.CDLL(None, use_errno=True).memfd_create(b"upwell-workers", MFD_CLOEXEC)

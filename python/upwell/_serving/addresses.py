@@ -6,6 +6,7 @@ or the cluster has been recovered and so has forgotten what it gave out.
 """
 
 import re
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from urllib.parse import quote, unquote
 
@@ -17,7 +18,7 @@ MAP_PROTOCOLS = (
     "tiles",
 )  # Each of their replies is whole, so no change ends their addresses.
 _PATTERN = re.compile(
-    r"(?:(?P<current>/current)|/at/(?P<at>[0-9]{1,19})(?:-(?P<life>[0-9a-f]{1,16}))?)?"
+    r"(?:(?P<current>/current)|(?P<latest>/latest)|/at/(?P<at>[0-9]{1,19})(?:-(?P<life>[0-9a-f]{1,16}))?)?"
     r"(?:(?P<published>/published)|(?P<window>/window)(?:/(?P<first>[0-9]{1,18}))?)?"
     r"(?:/snapshots/(?P<snapshot>.+?))??(?:/(?P<view>cube|best))?"
     r"/(?P<protocol>zarr|dap|gdal|index|edr|tiles)/(?P<path>.*)"
@@ -28,6 +29,14 @@ class Outdated(Dropped):
     def __init__(self, why: str, successor: "Address") -> None:
         super().__init__(f"{why}; open {successor} instead")
         self.successor = successor
+
+
+class OpenAgain(Dropped):
+    """`cookies` are to be set with the refusal."""
+
+    def __init__(self, why: object, cookies: Mapping[str, str]) -> None:
+        super().__init__(f"it has changed since you opened it, so open it again: {why}")
+        self.cookies = cookies
 
 
 @dataclass(frozen=True)
@@ -41,6 +50,7 @@ class Address:
     asks_current: bool = False  # Whether it asks for the address that is good now, and no data.
     life: int = 0  # Of the cluster. Two lives may use the same versions.
     view: str | None = None  # "cube" or "best", for a group's cycles and members as one dataset.
+    latest: bool = False  # Whether its client keeps the version. Its text does not say.
     is_public: bool = False  # Whether it was asked for without a token. Its text does not say.
 
     @classmethod
@@ -52,6 +62,8 @@ class Address:
             found["published"] or found["window"] or found["protocol"] == "index"
         ):
             return None
+        if found["latest"] and (found["snapshot"] or found["protocol"] not in ("zarr", "dap")):
+            return None
         return cls(
             found["protocol"],
             re.sub("/+", "/", unquote(found["path"])).lstrip("/"),  # No name has an empty part.
@@ -62,6 +74,7 @@ class Address:
             bool(found["current"]),
             int(found["life"] or "0", 16),
             found["view"],
+            bool(found["latest"]),
         )
 
     @property

@@ -15,7 +15,7 @@ from upwell import _attributes, _native
 from upwell._blocks import boxes, grown
 from upwell._files.gathering import gather
 from upwell._files.outgoing import unlimited_dims
-from upwell._serving.addresses import Outdated
+from upwell._serving.addresses import OpenAgain, Outdated
 from upwell._serving.callers import shared_handle
 from upwell._serving.dap_types import (
     MAX_CELLS,
@@ -53,6 +53,7 @@ from upwell.errors import (
 BLOCK_BYTES = 16 << 20  # A reply of this size is made whole before it is sent.
 MAX_REPLY_BYTES = 64 << 30
 MAX_COOKIE_BYTES = 4000  # Clients drop a longer one.
+_COOKIE = "upwell-shape"
 _PROJECTION = re.compile(r"([^\[\]&]+)((?:\[[0-9]{1,18}(?::[0-9]{1,18}){0,2}\])*)")
 
 
@@ -100,9 +101,19 @@ class _Dataset:
         self._needs_lengths = False
         if self.address.path.endswith(".dods"):
             self._needs_lengths = is_netcdf(query.agent)
-            if query.cookie.startswith(self._own_tag):
-                pairs = re.findall(r"-([0-9a-f]{8})([0-9]{1,18})", query.cookie)
-                self._opened = {tag: int(length) for tag, length in pairs}
+            self._opened = self._lengths_in(query.cookies.get(_COOKIE, ""))
+
+    def _lengths_in(self, cookie: str) -> dict[str, int]:
+        pairs = re.findall(r"-([0-9a-f]{8})([0-9]{1,18})", cookie)
+        return {tag: int(length) for tag, length in pairs if cookie.startswith(self._own_tag)}
+
+    def check_was_not_empty(self) -> None:
+        """netCDF's client asks for the .dds twice as it opens. It then gives zeros for a variable
+        that was empty only the first time."""
+        before = self._lengths_in(self.query.cookies.get(_COOKIE, ""))
+        now = self._lengths_in(self.cookie())
+        if any(now.get(tag) for tag, length in before.items() if not length):
+            raise OpenAgain(f"{self.root.name!r} has gained its first step", {_COOKIE: ""})
 
     def cookie(self) -> str:
         """Axes that differ from their namesakes, as unnamed ones may, have entries of their own.
@@ -325,10 +336,16 @@ def _data(query: Query, name: str) -> tuple[Reply, str | None]:
     return Reply("application/octet-stream", start), None
 
 
-def answer(query: Query) -> Reply:
-    name, _, request = query.address.path.rpartition(".")
+def split(path: str) -> tuple[str, str]:
+    """The dataset's name, and which of the three requests it is."""
+    name, _, request = path.rpartition(".")
     if not name or request not in ("dds", "das", "dods"):
         raise NotFound("give /dap/NAME to an OPeNDAP client, or add .dds, .das or .dods to it")
+    return name, request
+
+
+def answer(query: Query) -> Reply:
+    name, request = split(query.address.path)
     if request == "dods":
         return with_one_listing(query, lambda query: _data(query, name))
     dataset = _Dataset(query, name)
@@ -338,8 +355,10 @@ def answer(query: Query) -> Reply:
     note_opened(query, map(dataset.shown, dataset.variables.values()))
     if request == "das":
         return Reply(PLAIN_TEXT, [dataset.attributes()])
+    if is_netcdf(query.agent):
+        dataset.check_was_not_empty()
     text = dataset.structure(dataset.select(query.constraint))
-    return Reply(PLAIN_TEXT, [text], cookie=dataset.cookie())
+    return Reply(PLAIN_TEXT, [text], cookies={_COOKIE: dataset.cookie()})
 
 
 def error_body(status: int, message: str) -> bytes:

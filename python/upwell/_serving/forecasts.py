@@ -27,7 +27,8 @@ MAX_KEPT = 64  # For one caller, by one worker. Past that, its oldest ends.
 MAX_OPEN_VIEWS = 16
 
 _kept: dict[tuple[Session, str], deque[tuple[float, Session]]] = {}
-_lock = threading.Lock()
+_lock, _sharing = threading.Lock(), threading.Lock()
+_LATEST = "/latest"  # No group has that name.
 
 
 def _release_old() -> None:
@@ -59,30 +60,42 @@ def _frozen(live: Session, group: str) -> Session:
     return replace(live, snapshot=snapshot, temporary=True, process=os.getpid())
 
 
-def _lasts(live: Session, frozen: Session) -> bool:
-    """False once a purge has ended it."""
-    assert frozen.snapshot
+def is_shared(live: Session, snapshot: str, taken_at: float) -> bool:
+    """Whether a new caller may have it. It would last nearly as long as one of its own, and no
+    purge has ended it."""
     with contextlib.suppress(NotFound):
-        return bool(live.at(frozen.snapshot.info.name))
+        return time.monotonic() < taken_at + SHARED_S and bool(live.at(snapshot))
     return False
+
+
+def _keep(live: Session, queue: str, frozen: Session) -> str:
+    with _lock:
+        _kept.setdefault((live, queue), deque()).append((time.monotonic() + KEPT_S, frozen))
+    _start_releasing()
+    _release_old()
+    assert frozen.snapshot
+    return frozen.snapshot.info.name
 
 
 def _take_snapshot(live: Session, group: str) -> str:
     """The public shares its snapshots, or one of its callers could end the others' addresses."""
-    top = live.top_of(group) if isinstance(live, PublicSession) else ""
-    with _lock:
-        own = _kept.setdefault((live, top), deque())
-        is_fresh = own and own[-1][0] - KEPT_S + SHARED_S > time.monotonic()
-        if not (top and is_fresh and _lasts(live, own[-1][1])):
-            own.append((time.monotonic() + KEPT_S, _frozen(live, top or group)))
-        snapshot = own[-1][1].snapshot
-    _start_releasing()
-    _release_old()
-    assert snapshot
-    return snapshot.info.name
+    if not isinstance(live, PublicSession):
+        return _keep(live, "", _frozen(live, group))
+    top = live.top_of(group)
+    with _sharing:
+        with _lock:
+            ends_at, last = own[-1] if (own := _kept.get((live, top))) else (0.0, None)
+        if last and last.snapshot and is_shared(live, last.snapshot.info.name, ends_at - KEPT_S):
+            return last.snapshot.info.name
+        return _keep(live, top, _frozen(live, top))
 
 
-def _group_in(session: Session, address: Address) -> str:
+def take_latest(live: Session, group: str) -> str:
+    """These end only each other, and no address that /current gave."""
+    return _keep(live, _LATEST, _frozen(live, group))
+
+
+def group_in(session: Session, address: Address) -> str:
     """The longest start of its path that names a group. So the nodes judge every request."""
     path = address.dataset
     if address.protocol == "dap" and not address.asks_current:
@@ -115,7 +128,7 @@ def _opener(frozen: Session, group: str, kind: str) -> tuple[threading.Lock, lis
 
 def _posed(live: Session, address: Address) -> Session:
     frozen = _snapshot(live, str(address.snapshot))
-    group, kind = _group_in(frozen, address), str(address.view)
+    group, kind = group_in(frozen, address), str(address.view)
     if address.protocol in MAP_PROTOCOLS and not address.asks_current:
         return frozen  # They open the view themselves.
     lock, known = _opener(frozen, group, kind)

@@ -9,6 +9,7 @@ import re
 import socket
 import ssl
 import struct
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from typing import Any
@@ -23,11 +24,12 @@ from upwell._serving import (
     dap,
     forecasts,
     kerchunk,
+    latest,
     public,
     versions,
     zarr_store,
 )
-from upwell._serving.addresses import MAP_PROTOCOLS, Address, Outdated
+from upwell._serving.addresses import MAP_PROTOCOLS, Address, OpenAgain, Outdated
 from upwell._serving.dap_types import is_netcdf
 from upwell._serving.views import PLAIN_TEXT, Query, Reply
 from upwell._session import Endpoint, Session
@@ -56,7 +58,6 @@ _STATUSES: list[tuple[Any, int]] = [
     ((errors.Unavailable, errors.OutcomeUnknown, errors.TimedOut), 503),
 ]
 _HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
-_COOKIE = "upwell-shape"
 _log = logging.getLogger("upwell serve")
 
 
@@ -93,7 +94,7 @@ def _of_maps(query: Query) -> Reply:
     return reply
 
 
-def _answer(settings: Settings, token: str | None, target: Address, *details: str) -> Reply:
+def _answer(settings: Settings, token: str | None, target: Address, *details: Any) -> Reply:
     """The public has no token."""
 
     def use(session: Session) -> Reply:
@@ -113,6 +114,8 @@ def _answer(settings: Settings, token: str | None, target: Address, *details: st
         return Reply(PLAIN_TEXT, ["".join(lines).encode()])
     is_live = target.protocol in MAP_PROTOCOLS and not (target.snapshot or target.asks_current)
     try:
+        if target.latest:
+            return latest.answer(Query(live, target, *details))
         if target.view and not is_live:
             posed, target = forecasts.showing(live, target)
             return use(posed)
@@ -126,7 +129,7 @@ def _answer(settings: Settings, token: str | None, target: Address, *details: st
 
 
 def _for_public(
-    settings: Settings, request: web.BaseRequest, target: Address, *details: str
+    settings: Settings, request: web.BaseRequest, target: Address, *details: Any
 ) -> tuple[Reply | None, dict[str, str]]:
     reply = _answer(settings, None, replace(target, is_public=True), *details)
     return (reply, {}) if target.protocol == "dap" else browsers.for_caches(request, target, reply)
@@ -144,6 +147,11 @@ def _heeds_statuses(request: web.BaseRequest, status: int) -> bool:
         return True
     agent = _agent(request)
     return "Accept" not in request.headers or bool(_HEEDFUL_CLIENTS.match(agent))
+
+
+def _set_cookies(response: web.StreamResponse, cookies: Mapping[str, str]) -> None:
+    for name, value in cookies.items():
+        response.set_cookie(name, value)
 
 
 def _failure(
@@ -168,7 +176,10 @@ def _failure(
             status, body = 200, zarr_store.NOT_A_CHUNK
     # Of a failure, most Python clients show only this line.
     reason = f"Gone, open {error.successor}" if isinstance(error, Outdated) else None
-    return web.Response(status=status, reason=reason, body=body, headers=headers)
+    response = web.Response(status=status, reason=reason, body=body, headers=headers)
+    if isinstance(error, OpenAgain):
+        _set_cookies(response, error.cookies)
+    return response
 
 
 class _Server:
@@ -197,7 +208,7 @@ class _Server:
                 headers=headers,
             )
         agent = _agent(request)
-        details = constraint, agent, request.cookies.get(_COOKIE, "")
+        details = constraint, agent, dict(request.cookies)
         async with contextlib.AsyncExitStack() as turns:
             try:
                 if is_public := self._is_public(request, target):
@@ -246,8 +257,7 @@ async def _send(
     if target.protocol == "dap":  # By these, netCDF-Java and libdap know a DAP2 server.
         kind = target.path.rpartition(".")[2].replace("dods", "data")
         response.headers.update({"Content-Description": f"dods_{kind}", "XDODS-Server": "dods/3.2"})
-    if reply.cookie:
-        response.set_cookie(_COOKIE, reply.cookie)
+    _set_cookies(response, reply.cookies)
     parts, rest = [memoryview(part) for part in reply.start], reply.rest
     if target.protocol in ("zarr", "gdal"):
         parts = [_asked_range(request, response, *parts)]

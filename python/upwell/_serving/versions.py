@@ -26,6 +26,7 @@ from upwell._views.parts import Field
 from upwell.errors import InvalidArgument, NotFound, OutOfRange, Unavailable
 
 MAX_NOTES_PER_COMMIT = 100  # A reader's change may take 4 KiB.
+MAX_TRIES = 8  # To open a dataset between two of its changes.
 MAX_RUNS_AT_OPENING = 8  # Of one array. Earlier ones are joined.
 
 _Note = tuple[int, int, int, bool, int]  # As in `edit::NoteServed`.

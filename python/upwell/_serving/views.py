@@ -1,6 +1,6 @@
 """What both protocols share: a request, its reply, and the steps that an address shows."""
 
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
@@ -34,8 +34,9 @@ class Query:
     address: Address
     constraint: str  # What follows the "?", as it was sent.
     agent: str  # What the client calls itself.
-    cookie: str = ""  # That of the last reply that gave this client one.
+    cookies: Mapping[str, str] = field(default_factory=dict)
     recalled: dict[Any, Any] | None = field(default=None, kw_only=True)  # See recalling.py.
+    seal: int | None = field(default=None, kw_only=True)  # See seals.py.
 
     def listed(self, fetch: Callable[..., T], *args: Any) -> T:
         """`fetch(session, *args)`, which may do nothing but list."""
@@ -58,7 +59,7 @@ class Reply:
     content_type: str
     start: Sequence[Any]
     rest: Generator[Any, None, None] | None = None
-    cookie: str = ""
+    cookies: Mapping[str, str] = field(default_factory=dict)
 
 
 def _dim_to_cut(group: Contents, address: Address) -> str | None:

@@ -27,6 +27,7 @@ from upwell._catalog import Contents, join
 from upwell._files import zarr_target
 from upwell._files.outgoing import plain
 from upwell._fills import fill_of
+from upwell._serving import seals
 from upwell._serving.callers import shared_handle
 from upwell._serving.recalling import with_one_listing
 from upwell._serving.unpacking import Unpacked
@@ -143,16 +144,20 @@ def _array_documents(
     query: Query, info: _native.ArrayInfo, steps: Steps, version: int
 ) -> dict[str, Any]:
     form, shape, chunks = _form(_Coding(info.spec)), steps.shape(info), _chunks(query, info, steps)
+    codec = seals.codec_for(query, info.spec.name)
+    if codec is None and _is_gzipped(form, chunks):
+        codec = {"id": "gzip", **_GZIP}
     if version == 3:
         grid = {"name": "regular", "configuration": {"chunk_shape": chunks}}
         array = form.version_3 | {"shape": shape, "chunk_grid": grid}
-        if _is_gzipped(form, chunks):
-            array["codecs"] = [*array["codecs"], {"name": "gzip", "configuration": _GZIP}]
+        if codec:
+            name = "numcodecs." * query.address.latest + codec.pop("id")
+            array["codecs"] = [*array["codecs"], {"name": name, "configuration": codec}]
         return {"zarr.json": array}
     array, attrs = form.version_2
     array = array | {"shape": shape, "chunks": chunks}
-    if _is_gzipped(form, chunks):
-        array["compressor"] = {"id": "gzip", **_GZIP}
+    if codec:
+        array["compressor"] = codec
     return {".zarray": array, ".zattrs": attrs}
 
 
@@ -325,6 +330,7 @@ def _cells(
 def _chunk(query: Query) -> tuple[Any, str]:
     """Its bytes, and its array's name."""
     node, key = _find_chunk(query)
+    query = seals.at_newest(query, node.name)
     (info,), own = node.arrays.values(), _steps_beside(query, node)
     shape, chunks = shape_of(info.spec), _chunks(query, info, own)
     position = [*map(int, re.findall(_NUMBER, key))]
@@ -345,16 +351,30 @@ def _chunk(query: Query) -> tuple[Any, str]:
         cells[tuple(map(slice, inside.shape))] = inside
     cells = form.source.values(cells)
     if form.settings["dtype"] is str:
-        return numcodecs.VLenUTF8().encode(cells.astype(object).reshape(-1)), node.name
-    data = cells.reshape(-1).view(np.uint8).data
-    return gzip.compress(data, mtime=0) if _is_gzipped(form, chunks) else data, node.name
+        data = numcodecs.VLenUTF8().encode(cells.astype(object).reshape(-1))
+    else:
+        data = cells.reshape(-1).view(np.uint8).data
+    if query.seal is None and _is_gzipped(form, chunks):
+        return gzip.compress(data, mtime=0), node.name
+    return seals.sealed(query, data), node.name
+
+
+def _no_key(path: str) -> NotFound:
+    return NotFound(f"there is no key {path!r}; give /zarr/NAME to a Zarr client")
+
+
+def name_of_document(path: str) -> str:
+    """Of the array or group that it describes."""
+    name, _, wanted = path.rpartition("/")
+    if not name or wanted not in _DOCUMENTS:
+        raise _no_key(path)
+    return name
 
 
 def answer(query: Query) -> Reply:
     if is_chunk(query.address.path):
         return Reply("application/octet-stream", [with_one_listing(query, _chunk)])
-    name, _, wanted = query.address.path.rpartition("/")
-    document = _document(query, name, wanted) if name and wanted in _DOCUMENTS else None
-    if document is None:
-        raise NotFound(f"there is no key {query.address.path!r}; give /zarr/NAME to a Zarr client")
+    path = query.address.path
+    if (document := _document(query, name_of_document(path), path.rpartition("/")[2])) is None:
+        raise _no_key(path)
     return Reply("application/json", [json.dumps(document).encode()])

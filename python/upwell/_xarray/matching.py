@@ -12,9 +12,10 @@ from numpy.typing import NDArray
 from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._commit import Draft
-from upwell._exact_times import set_note, stored_times
+from upwell._exact_times import has_all_notes, note_rough, stored_times
 from upwell._files.packing import FACTORS
 from upwell._fills import NOT_A_TIME, is_hand_made, markers
+from upwell._session import Session
 from upwell._spec import stand_for
 from upwell._views.clocks import (
     EXACT_NOTE,
@@ -65,20 +66,20 @@ class Matcher:
         if not (is_plain and (clock := Clock.of(attrs, dtype))):
             return cls(np.empty(0), None)
         clock = clock.noted(note, _attributes.note(spec.attributes, EXACT_NOTE))
-        clock = clock.roughened(rough := roughness(given))
+        rough = roughness(given)
+        clock = clock.roughened(rough and () if has_all_notes(spec) else rough)
         if clock.rough and note is None and dtype.kind == "f" and not is_hand_made(spec):
             own = clock.origin_ns // MICROSECOND_NS  # 0.5.0 noted nothing of its first file.
             clock = clock.roughened(tuple((own, unit) for _, unit in clock.rough))
         may_differ = dtype.kind == "f" or clock.rough is not None
         return cls(markers(attrs, dtype), clock if may_differ else None, rough)
 
-    def note_roughness(self, draft: Draft, info: _native.ArrayInfo) -> bool:
+    def note_roughness(self, session: Session, draft: Draft, info: _native.ArrayInfo) -> bool:
         """Notes the floats that the array's new times were. Returns whether that is news."""
-        old = _attributes.note(info.spec.attributes, ROUGH_NOTE)
-        if not self.clock or (new := self.clock.noted(old).note) == old:
+        if not self.clock:
             return False
-        set_note(draft.edits, info, ROUGH_NOTE, new)
-        return True
+        clock = self.clock.noted(_attributes.note(info.spec.attributes, ROUGH_NOTE))
+        return note_rough(session, draft.edits, info, clock, self.given_rough)
 
     def _ticks(self, stored: NDArray[Any], given: NDArray[Any]) -> list[Ticks]:
         """Those of both, or nothing."""

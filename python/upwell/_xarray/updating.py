@@ -99,7 +99,7 @@ def append(update: Update, repeat_labels: bool, *, overwrites: bool = False) -> 
             plan.meanings[info.id].check(info)
             matcher = plan.matchers[path]
             is_label = plan.meanings[info.id].is_written_label
-            is_rougher = is_label and matcher.note_roughness(draft, info)
+            is_rougher = is_label and matcher.note_roughness(session, draft, info)
             # An append itself knows only how rough the stored times are.
             was_float32 = matcher.clock and matcher.clock.rough
             if path.rpartition("/")[2] == dim and (overwrites or is_rougher or was_float32):

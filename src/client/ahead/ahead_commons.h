@@ -1,4 +1,4 @@
-// What all of a process's read-ahead shares: one budget of bytes, and its record of guesses.
+// What all of a process's read-ahead shares: a budget of bytes, its record of guesses, and a shelf.
 #pragma once
 
 #include <array>
@@ -8,6 +8,7 @@
 #include <map>
 
 #include "base/time.h"
+#include "client/ahead/cell_shelf.h"
 #include "client/cluster/guarded.h"
 
 namespace upwell {
@@ -61,6 +62,7 @@ class GuessRecord {
 struct AheadCommons {
   AheadBudget budget;
   GuessRecord record;
+  CellShelf shelf;
   std::atomic<int> waiting_readers = 0;  // Those inside a read that was not already there.
 };
 

@@ -51,6 +51,12 @@ class ClusterView {
   // The `DigestOfStarts` that some node has lately sent with cells. Zero before the first.
   std::atomic<std::uint64_t>& heard_starts() { return heard_starts_; }
 
+  // The newest that any array is known to have gained, by the answers to writes.
+  Version last_epoch() const { return last_epoch_; }
+  void NoteEpoch(Version epoch) {
+    if (epoch > last_epoch_) last_epoch_ = epoch;  // It is only a hint, so a race does no harm.
+  }
+
   // The last that a node has given a card for. Null before that.
   std::shared_ptr<const Panel> panel() const {
     return state_.With([](const State& state) { return state.panel; });
@@ -88,6 +94,7 @@ class ClusterView {
   Guarded<State> state_;
   std::atomic<int> large_reads_ = 0;
   std::atomic<std::uint64_t> heard_starts_ = 0;
+  std::atomic<Version> last_epoch_ = Version{};
   std::atomic<bool> went_back_ = false;
   Holders holders_;
   RetryBudget budget_;

@@ -50,13 +50,24 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
 }
 
 KnownArray::KnownArray(const ArrayEntry& entry, Version as_of)
-    : layout_(entry.layout), facts_(std::make_shared<Facts>(Facts{entry, InfoOf(entry), as_of})) {}
+    : layout_(layouts_.With([&](auto& layouts) { return &layouts.emplace_back(entry.layout); })),
+      facts_(std::make_shared<Facts>(Facts{entry, InfoOf(entry), as_of})) {}
+
+// A later layout lacks an epoch only if a recovery has undone that.
+void KnownArray::UpdateLayout(std::shared_ptr<const Layout> layout, Version as_of) {
+  layouts_.With([&](auto& layouts) {
+    const Version known = layouts.back()->last_epoch();
+    if (layout->last_epoch() != known && std::max(as_of, layout->last_epoch()) > known)
+      layout_ = &layouts.emplace_back(std::move(layout));
+  });
+}
 
 std::shared_ptr<const KnownArray::Facts> KnownArray::facts() const {
   return facts_.With([](const auto& known) { return known; });
 }
 
 void KnownArray::Update(std::shared_ptr<const Facts> facts) {
+  UpdateLayout(facts->entry.layout, facts->as_of);
   facts_.With([&](auto& known) {
     // If the versions are equal, the known one may be of a run that has been undone.
     if (facts->as_of >= known->as_of) known.swap(facts);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <memory>
 
 #include "base/time.h"
@@ -24,7 +25,10 @@ class KnownArray {
 
   KnownArray(const ArrayEntry& entry, Version as_of);
 
-  const std::shared_ptr<const Layout>& layout() const { return layout_; }
+  // The newest. Each lasts as long as this object.
+  const std::shared_ptr<const Layout>& layout() const { return *layout_.load(); }
+  // Keeps the newer.
+  void UpdateLayout(std::shared_ptr<const Layout> layout, Version as_of);
   std::shared_ptr<const Facts> facts() const;
   // Keeps the newer.
   void Update(std::shared_ptr<const Facts> facts);
@@ -39,7 +43,9 @@ class KnownArray {
   bool TakeTurnToLook(MonotonicTime now, Duration period);
 
  private:
-  const std::shared_ptr<const Layout> layout_;
+  Guarded<std::list<std::shared_ptr<const Layout>>>
+      layouts_;  // One for each epoch that was heard of.
+  std::atomic<const std::shared_ptr<const Layout>*> layout_;
   Guarded<std::shared_ptr<const Facts>> facts_;
   std::atomic<std::uint64_t> doubts_ = 0;
   std::atomic<std::uint64_t> cleared_ = 0;

@@ -14,7 +14,10 @@ std::shared_ptr<Reader> Reader::Sibling() const {
 }
 
 Hint Reader::BeforeRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now) {
-  return model_.With([&](ReaderModel& model) { return model.BeforeRead(box, shape, now); });
+  return model_.With([&](ReaderModel& model) {
+    model.SetOwners(layout());
+    return model.BeforeRead(box, shape, now);
+  });
 }
 
 void Reader::AfterRead(Tier slowest, Duration waited, MonotonicTime now) {
@@ -27,11 +30,17 @@ void Reader::NoteRead(const Box& box, std::span<const std::int64_t> shape, Monot
 
 Hint Reader::BeforeFetch(const Box& last, const FetchProgress& progress,
                          std::span<const std::int64_t> shape) {
-  return model_.With([&](ReaderModel& model) { return model.BeforeFetch(last, progress, shape); });
+  return model_.With([&](ReaderModel& model) {
+    model.SetOwners(layout());
+    return model.BeforeFetch(last, progress, shape);
+  });
 }
 
 Hint Reader::Declare(std::span<const Box> boxes, MonotonicTime now) {
-  return model_.With([&](ReaderModel& model) { return model.Declare(boxes, now); });
+  return model_.With([&](ReaderModel& model) {
+    model.SetOwners(layout());
+    return model.Declare(boxes, now);
+  });
 }
 
 std::vector<Box> Reader::Upcoming(std::size_t count, std::span<const std::int64_t> shape,

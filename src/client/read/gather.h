@@ -29,6 +29,8 @@ class Gather final : public Projection {
   std::span<const Box> boxes() const { return boxes_; }
   bool has_several_steps() const { return (dims_ >> layout_.order_dim & 1U) != 0; }
   std::vector<PieceRef> Pieces() const;
+  // By which those are cut. The array may have gained an epoch since.
+  const Layout& layout() const { return layout_; }
   // The box around all points, unless most of its chunks have none.
   std::optional<Box> DenseBounds() const;
 

@@ -113,7 +113,7 @@ Task<Result<Tier>> FetchBoxes(Client& client, const Reader& reader, std::span<co
                               Duration patience = Duration::max()) {
   const auto gather = boxes.size() > 1 ? Gather::Of(reader.layout(), boxes, out) : nullptr;
   ReadBuffer buffer = gather
-                          ? ReadBuffer(reader.layout(), gather->boxes(), *gather, gather->Pieces())
+                          ? ReadBuffer(gather->layout(), gather->boxes(), *gather, gather->Pieces())
                           : ReadBuffer(reader.layout(), boxes, out);
   UPWELL_CO_TRY(co_await FetchAt(client, reader, buffer, at, run, patience));
   co_return buffer.slowest;

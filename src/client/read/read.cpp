@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/sabotage.h"
 #include "client/cluster/metadata.h"
 #include "client/read/fetch.h"
 #include "client/read/gather.h"
@@ -48,9 +49,10 @@ Task<Result<ReadInfo>> ReadOwnLayout(Client& client, Reader& reader, std::span<c
                                       : gather ? gather->DenseBounds()
                                                : std::nullopt;
   const Hint hint = modelled ? reader.BeforeRead(*modelled, entry.spec.shape, began) : Hint{};
-  ReadBuffer buffer = gather
-                          ? ReadBuffer(reader.layout(), gather->boxes(), *gather, gather->Pieces())
-                          : ReadBuffer(reader.layout(), boxes, out.data());
+  const Layout& layout =
+      gather && !Sabotaged("name-later-epoch") ? gather->layout() : reader.layout();
+  ReadBuffer buffer = gather ? ReadBuffer(layout, gather->boxes(), *gather, gather->Pieces())
+                             : ReadBuffer(layout, boxes, out.data());
   UPWELL_CO_TRY(co_await Fetch(client, reader, buffer, hint, options));
   const MonotonicTime ended = Now();
   if (modelled) {

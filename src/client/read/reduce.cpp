@@ -132,7 +132,7 @@ class Reducer {
 
   Task<Status> FetchAll(const Reader& from, Hint hint = {}, Version shape_version = {}) {
     for (; !batch_->boxes().empty(); NextBatch()) {
-      ReadBuffer buffer(from.layout(), batch_->boxes(), *batch_, batch_->Pieces());
+      ReadBuffer buffer(batch_->layout(), batch_->boxes(), *batch_, batch_->Pieces());
       UPWELL_CO_TRY(co_await Fetch(client_, from, buffer, hint, {Raw(shape_version)}));
       batch_->MergeInto({box_, reinterpret_cast<std::byte*>(total_.data())});
       slowest_ = std::max(slowest_, buffer.slowest);

@@ -28,6 +28,9 @@ class ReduceBatch final : public Projection {
   // Requires that every piece has been placed.
   void MergeInto(Dense<std::byte> total) const;
 
+  // By which its pieces are cut. The array may have gained an epoch since.
+  const Layout& layout() const { return layout_; }
+
   void Describe(const PieceList& pieces, NodeId node, int lacked,
                 pb::ReadRequest& request) override;
   void Place(const PieceRef& piece, const Bytes& answer) override;

@@ -27,6 +27,9 @@ Task<> Tell(Client& client, pb::HintRequest request, std::vector<ShardId> shards
 
 std::optional<NodeId> ChooseNode(const ClusterView::Routes& routes, ShardId shard,
                                  std::span<const NodeId> shunned) {
+  // The reader may know of shards that a recovery has undone. Any node can tell it so.
+  const std::size_t shards = routes.map->shard_count();
+  if (shards > 0) shard = static_cast<ShardId>(Raw(shard) % shards);
   std::optional<NodeId> suspect;
   for (const ClusterMap::Member& member : routes.map->WriteSet(shard)) {
     if (member.role != pb::ROLE_SERVING || Contains(shunned, member.node)) continue;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/limits.h"
 #include "client/cluster/calls.h"
@@ -85,7 +86,9 @@ Task<Result<WrittenArray>> CheckArray(Client& client, const Transaction& transac
                                       const TicketShapes& grown, ArrayId id,
                                       std::span<const BoxWrite* const> writes, Goal goal) {
   // Rounding must spare a marker of missing cells, however lately an attribute has declared it.
-  if (const auto known = client.view().FindArray(id); known && !Rounds(known->facts()->entry)) {
+  if (const auto known = client.view().FindArray(id);
+      known && !Rounds(known->facts()->entry) &&
+      known->facts()->as_of >= client.view().last_epoch()) {
     if (CheckWrites(transaction, grown, writes, known->facts()->entry, goal).ok())
       co_return WrittenArray{known->layout()};
   }
@@ -119,7 +122,8 @@ Status CheckSize(const PlannedChange& change) {
   for (const PlannedChange::Part& part : change.parts) {
     chunks += Cuts(*part.layout, part.box).size();
     bytes += BytesOf(*part.layout, part.box);
-    shards = std::min(chunks, part.layout->shard_count);
+    shards =
+        std::min(chunks, std::max(part.layout->shard_count, part.layout->newest_shard_count()));
   }
   if (chunks > kMaxChunksPerWrite || bytes > kMaxBytesPerWrite) {
     return Error(Code::kLimitExceeded,
@@ -150,6 +154,51 @@ void CutParts(PlannedChange& change) {
   for (std::uint32_t i = 0; i < change.parts.size(); ++i) {
     CutIntoPieces(*change.parts[i].layout, change.parts[i].box, i, change.pieces);
   }
+}
+
+bool NameEpochs(std::span<const PlannedChange::Part> parts, pb::Change& message) {
+  bool renamed = false;
+  for (int i = 0; i < message.parts_size(); ++i) {
+    const PlannedChange::Part& part = parts[i];
+    const std::uint64_t epoch = Raw(part.layout->EpochOf(part.box));
+    renamed = renamed || message.parts(i).epoch() != epoch;
+    message.mutable_parts(i)->set_epoch(epoch);
+  }
+  return renamed;
+}
+
+Task<Result<KnownArrays>> RefreshLayouts(Client& client, const pb::Change& message) {
+  std::set<ArrayId> written;
+  for (const pb::Part& part : message.parts()) written.insert(ArrayId{part.array()});
+  for (const pb::Change& ticket : message.prepared()) {
+    for (const pb::Part& part : ticket.parts()) written.insert(ArrayId{part.array()});
+  }
+  const std::vector ids(written.begin(), written.end());
+  KnownArrays arrays;
+  UPWELL_CO_TRY(
+      co_await ForEach(ids.size(), kArraysCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
+        const auto known = co_await RefreshArray(client, ids[i]);
+        if (known.ok()) arrays[ids[i]] = *known;
+        co_return known.code() == Code::kNotFound ? Status() : known.status();  // As in a revert.
+      }));
+  co_return arrays;
+}
+
+bool FollowEpochs(PlannedChange& change,
+                  const std::function<std::shared_ptr<const Layout>(ArrayId)>& newest) {
+  bool moved = false;
+  for (PlannedChange::Part& part : change.parts) {
+    auto layout = newest(part.layout->array);
+    if (!layout || layout->EpochOf(part.box) == part.layout->EpochOf(part.box)) continue;
+    part.layout = std::move(layout);
+    moved = true;
+  }
+  if (!moved) return false;
+  for (PieceRef& piece : change.pieces) {
+    const PlannedChange::Part& part = change.parts[piece.box];
+    piece.shard = part.layout->ShardOf(Cuts(*part.layout, part.box).ChunkAt(piece.ordinal));
+  }
+  return true;
 }
 
 Status ShapeChanged(const ArrayEntry& entry) {
@@ -196,7 +245,7 @@ Task<Result<PlannedChange>> PlanStaged(Client& client, const pb::Change& staged)
   PlannedChange change;
   for (const pb::Part& part : staged.parts()) {
     auto known = client.view().FindArray(ArrayId{part.array()});
-    if (!known) {
+    if (!known || known->layout()->last_epoch() < Version{part.epoch()}) {
       UPWELL_CO_LET(found, co_await RefreshArray(client, ArrayId{part.array()}));
       known = found;
     }

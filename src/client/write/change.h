@@ -1,6 +1,8 @@
 // Checks a transaction and turns it into the change that the log will get.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -45,6 +47,19 @@ Task<Result<PlannedChange>> PlanStaged(Client& client, const pb::Change& staged)
 
 // Lists the pieces of its parts.
 void CutParts(PlannedChange& change);
+
+// Gives each part of the message the epoch that the same one of `parts` has. False if all had it.
+bool NameEpochs(std::span<const PlannedChange::Part> parts, pb::Change& message);
+
+// Asks the cluster about the arrays that the change and its tickets write, since one of them has
+// gained an epoch. The process knows them for as long as the result lasts.
+using KnownArrays = std::map<ArrayId, std::shared_ptr<KnownArray>>;
+Task<Result<KnownArrays>> RefreshLayouts(Client& client, const pb::Change& message);
+
+// Cuts the parts again by their arrays' `newest` layouts, where those are not null. True if some
+// pieces may now belong to other shards, which voids all acknowledgements.
+bool FollowEpochs(PlannedChange& change,
+                  const std::function<std::shared_ptr<const Layout>(ArrayId)>& newest);
 
 // kShapeChanged, naming the array and its present shape.
 Status ShapeChanged(const ArrayEntry& entry);

@@ -20,9 +20,13 @@ class Staging {
   // Goes on from a part that was staged elsewhere. Members that lack its pieces then copy them.
   void Resume(const pb::Change& staged);
 
+  // Forgets every copy, after `FollowEpochs` has moved the change's pieces.
+  void Restart();
+
   // Stages what is missing, until the map says that the log would accept the change. Call it again
   // once the map has changed. If the write has `reservations`, it fails with kNoSpace when it must
-  // give way to others on a member's disk. With null, it waits there.
+  // give way to others on a member's disk. With null, it waits there. It fails with kNotFound if a
+  // recovery has undone the shards of some pieces.
   //
   // Those for whom a node stages would wait as long by themselves. So it waits for any member that
   // it hears, and fails with kWrongNode if it has long been unable to reach one.
@@ -33,7 +37,7 @@ class Staging {
   // The nodes that have all their pieces, the quickest first.
   const std::vector<NodeId>& done_nodes() const { return done_nodes_; }
 
-  // Sets the change's `began`, acknowledgements and receipts.
+  // Sets the change's `began`, acknowledgements, receipts and epochs.
   void Attest(pb::Change& message) const;
 
  private:
@@ -54,8 +58,10 @@ class Staging {
                                  const PieceList& parcel);
   Task<Result<pb::StageResponse>> SendOnce(pb::StageRequest& request, const ClusterMap::Node& node,
                                            const PieceList& parcel);
+  Task<Semaphore::Permit> AwaitRoom(const PieceList& parcel);
   bool IsFinal(const Status& failure) const;  // No further try can mend it.
   const ClusterMap::Node* OutOfReach(const ClusterMap& map) const;
+  bool IsForUndoneShards(const ClusterMap& map) const;
   Task<> FollowMap();
 
   Client& client_;
@@ -71,10 +77,13 @@ class Staging {
   Reservations* reservations_ = nullptr;
   bool resumed_ = false;
   bool needs_grants_ = false;
+  bool outgrows_room_ = false;
   Version began_ = kLatest;
   Status refusal_;
   Signal changed_;
   Signal map_wanted_;
+  // The messages that wait for the client's room, by their first piece's box and ordinal.
+  std::multimap<std::pair<std::uint32_t, std::int64_t>, Signal> line_;
   std::list<Job> jobs_;
 };
 

@@ -82,7 +82,9 @@ bool IsOnAllMembers(const ClusterMap& map, const pb::Change& part) {
 Task<Status> CopyToNewMembers(Client& client, pb::Change& part, Retry& retry) {
   UPWELL_CO_LET(planned, co_await PlanStaged(client, part));
   Staging staging(client, planned, IdOf(part), retry);
+  // Members of its new shards copy the pieces from wherever they are.
   staging.Resume(part);
+  if (NameEpochs(planned.parts, part)) staging.Restart();
   const Status status = co_await staging.Complete(/*reservations=*/nullptr);
   if (status.ok()) staging.Attest(part);
   co_return status.code() == Code::kDataLoss ? StaleTicket() : status;
@@ -127,6 +129,19 @@ TicketShapes ShapesIn(std::span<const std::string> tickets) {
   return shapes;
 }
 
+std::vector<Box> BoxesIn(std::span<const std::string> tickets, std::uint64_t array) {
+  std::vector<Box> boxes;
+  pb::Ticket ticket;
+  for (const std::string& bytes : tickets) {
+    if (!ParseTicket(bytes, ticket)) continue;
+    for (const pb::Part& part : ticket.change().parts()) {
+      if (part.array() != array) continue;
+      if (auto box = DecodeBox(part.box()); box.ok()) boxes.push_back(*box);
+    }
+  }
+  return boxes;
+}
+
 std::vector<pb::Edit::ExpectShape> LabelListsIn(std::span<const std::string> tickets) {
   std::vector<pb::Edit::ExpectShape> lists;
   pb::Ticket ticket;
@@ -160,11 +175,12 @@ Status AddTickets(Client& client, std::span<const std::string> tickets, pb::Chan
                kMaxTicketBytes / kMiB);
 }
 
-Task<Status> CompletePrepared(Client& client, pb::Change& change, Retry& retry) {
+Task<Status> CompletePrepared(Client& client, pb::Change& change, Retry& retry,
+                              bool in_other_epochs) {
   std::vector<pb::Change*> lacking;
   const auto map = client.view().map();
   for (pb::Change& part : *change.mutable_prepared()) {
-    if (!IsOnAllMembers(*map, part)) lacking.push_back(&part);
+    if (in_other_epochs || !IsOnAllMembers(*map, part)) lacking.push_back(&part);
   }
   UPWELL_CO_TRY(co_await ForEach(lacking.size(), kPartsCopiedAtOnce, [&](std::size_t i) {
     return CopyToNewMembers(client, *lacking[i], retry);

@@ -22,6 +22,9 @@ std::vector<std::string> SplitTickets(std::string_view bytes);
 using TicketShapes = std::map<std::uint64_t, std::vector<std::int64_t>>;
 TicketShapes ShapesIn(std::span<const std::string> tickets);
 
+// The boxes that the tickets write in that array. Skips a damaged ticket.
+std::vector<Box> BoxesIn(std::span<const std::string> tickets, std::uint64_t array);
+
 // The labels that the tickets write or assume. Damaged tickets are passed over.
 std::vector<pb::Edit::ExpectShape> LabelListsIn(std::span<const std::string> tickets);
 
@@ -31,7 +34,9 @@ Status AddTickets(Client& client, std::span<const std::string> tickets, pb::Chan
 
 // Has the members that joined a write set since a part was staged copy its pieces from the others,
 // until the map says that the log would accept them all. Lowers the change's `began` to theirs.
-Task<Status> CompletePrepared(Client& client, pb::Change& change, Retry& retry);
+// If they may be `in_other_epochs` than the process knows, each one's layouts are looked at too.
+Task<Status> CompletePrepared(Client& client, pb::Change& change, Retry& retry,
+                              bool in_other_epochs = false);
 
 // kTimedOut, for a part that the horizon has passed.
 Status StaleTicket();

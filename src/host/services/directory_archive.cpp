@@ -244,6 +244,17 @@ class DirectoryArchive final : public Archive {
     co_return objects;
   }
 
+  Task<Result<std::vector<std::string>>> ListFolders(std::string folder) override {
+    const auto found = co_await Run(shared_->readers, folder,
+                                    [path = root_ / folder] { return ListDirectories(path); });
+    std::vector<std::string> folders;
+    if (found.code() == Code::kNotFound) co_return folders;
+    UPWELL_CO_TRY(found);
+    for (const FileEntry& one : *found) folders.push_back(folder + one.name + "/");
+    std::ranges::sort(folders);
+    co_return folders;
+  }
+
   Task<Status> Remove(std::string name) override {
     return Run(shared_->writers, name, [path = root_ / name] { return RemoveFile(path); });
   }
@@ -283,6 +294,10 @@ Result<std::unique_ptr<Archive>> OpenDirectoryArchive(HostRuntime& runtime, cons
   auto shared = std::make_shared<Shared>(runtime, root);
   shared->existed = directory.ok();
   return {std::make_unique<DirectoryArchive>(std::move(shared))};
+}
+
+std::unique_ptr<Archive> OpenUnseenDirectory(HostRuntime& runtime, const fs::path& root) {
+  return std::make_unique<DirectoryArchive>(std::make_shared<Shared>(runtime, root));
 }
 
 }  // namespace upwell

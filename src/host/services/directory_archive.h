@@ -13,4 +13,8 @@ namespace upwell {
 Result<std::unique_ptr<Archive>> OpenDirectoryArchive(HostRuntime& runtime,
                                                       const std::filesystem::path& root);
 
+// The same without a first look, which a mount that hangs would never let end.
+std::unique_ptr<Archive> OpenUnseenDirectory(HostRuntime& runtime,
+                                             const std::filesystem::path& root);
+
 }  // namespace upwell

@@ -56,7 +56,9 @@ std::uint64_t StampOf(const struct statx& info) {
 
 }  // namespace
 
-Result<std::vector<FileEntry>> ListFiles(const fs::path& directory) {
+namespace {
+
+Result<std::vector<FileEntry>> ListOfType(const fs::path& directory, unsigned type) {
   const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(directory.c_str()), closedir);
   if (!stream) return FileError("list", directory);
   std::vector<FileEntry> files;
@@ -70,12 +72,22 @@ Result<std::vector<FileEntry>> ListFiles(const fs::path& directory) {
     const bool seen =
         statx(dirfd(stream.get()), entry->d_name, 0, STATX_BASIC_STATS | STATX_BTIME, &info) == 0;
     if (!seen && errno != ENOENT && errno != ESTALE) break;
-    if (S_ISREG(info.stx_mode))
+    if ((info.stx_mode & S_IFMT) == type)
       files.push_back({entry->d_name, static_cast<std::int64_t>(info.stx_size), StampOf(info)});
   }
   if (errno != 0) return FileError("list", directory);
   std::ranges::sort(files, {}, &FileEntry::name);
   return files;
+}
+
+}  // namespace
+
+Result<std::vector<FileEntry>> ListFiles(const fs::path& directory) {
+  return ListOfType(directory, S_IFREG);
+}
+
+Result<std::vector<FileEntry>> ListDirectories(const fs::path& directory) {
+  return ListOfType(directory, S_IFDIR);
 }
 
 Status RenameFile(const fs::path& from, const fs::path& to) {

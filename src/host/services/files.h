@@ -19,6 +19,8 @@ Result<Bytes> ReadDirect(const Fd& file, std::int64_t offset, std::int64_t size,
 
 // The regular files directly in `directory`, but for hidden ones, sorted.
 Result<std::vector<FileEntry>> ListFiles(const std::filesystem::path& directory);
+// The same for the directories in it.
+Result<std::vector<FileEntry>> ListDirectories(const std::filesystem::path& directory);
 
 // These two are durable. Removing succeeds if the file is missing.
 Status RenameFile(const std::filesystem::path& from, const std::filesystem::path& to);

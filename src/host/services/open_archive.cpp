@@ -26,4 +26,18 @@ Result<std::unique_ptr<Archive>> OpenArchive(HostRuntime& runtime, const std::st
   return ThrottleArchive(std::move(*archive), identity, rate_bytes_per_s, latency);
 }
 
+Result<std::shared_ptr<Archive>> OpenPlace(HostRuntime& runtime, const std::string& location) {
+  if (location.starts_with('/')) return {OpenUnseenDirectory(runtime, location)};
+  if (!location.starts_with("s3://"))
+    return Error(Code::kInvalidArgument, "a place must be a directory or s3://BUCKET/PREFIX");
+  UPWELL_LET(bucket, OpenArchive(runtime, location, 0, 0ns, /*patience=*/0ns));
+  return {std::move(bucket)};
+}
+
+std::string AbsolutePlace(const std::string& location) {
+  if (location.empty() || location.find("://") != std::string::npos) return location;
+  std::error_code ignored;
+  return std::filesystem::absolute(location, ignored);
+}
+
 }  // namespace upwell

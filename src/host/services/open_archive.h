@@ -24,4 +24,10 @@ Result<std::unique_ptr<Archive>> OpenArchive(HostRuntime& runtime, const std::st
                                              Duration latency = 0ns,
                                              Duration patience = kPatienceOfCommands);
 
+// For a running node, which must not wait for the place. A directory's path must be absolute.
+Result<std::shared_ptr<Archive>> OpenPlace(HostRuntime& runtime, const std::string& location);
+
+// The location as another process has to be told it.
+std::string AbsolutePlace(const std::string& location);
+
 }  // namespace upwell

@@ -126,6 +126,17 @@ class S3Archive final : public Archive {
     co_return objects;
   }
 
+  Task<Result<std::vector<std::string>>> ListFolders(std::string folder) override {
+    std::vector<std::string> folders;
+    for (S3Listing listing(runtime_, *bucket_, {{"delimiter", "/"}, {"prefix", prefix_ + folder}});
+         !listing.done();) {
+      UPWELL_CO_LET(page, co_await listing.Next());
+      for (const std::string& name : page.folders) folders.push_back(name.substr(prefix_.size()));
+    }
+    std::ranges::sort(folders);
+    co_return folders;
+  }
+
   Task<Status> Remove(std::string name) override {
     const auto response = co_await Send({"DELETE", prefix_ + name});
     co_return response.code() == Code::kNotFound ? Status() : response.status();

@@ -72,6 +72,11 @@ class ThrottledArchive final : public Archive {
     co_return co_await archive_->List(std::move(folder));
   }
 
+  Task<Result<std::vector<std::string>>> ListFolders(std::string folder) override {
+    co_await Sleep(latency_);
+    co_return co_await archive_->ListFolders(std::move(folder));
+  }
+
   Task<Status> Remove(std::string name) override {
     co_await Sleep(latency_);
     co_return co_await archive_->Remove(std::move(name));

@@ -46,6 +46,7 @@ Reach ReachOf(const pb::Edit& edit) {
     case kNoteServed:
     case kAddUser:
     case kResumeUser:
+    case kSetQuota:
     // A snapshot's cells never change.
     case kTakeSnapshot:
     case kReleaseSnapshot:
@@ -95,6 +96,10 @@ Reach ReachOf(const pb::Record& record) {
     case kDamaged:
     case kLeaseLength:
     case kClosed:
+    case kStandby:
+    case kAddShards:
+    case kUseShards:
+    case kNewEpochs:  // No settled step changes its shard.
     case KIND_NOT_SET:
       return Reach::kArrays;
   }

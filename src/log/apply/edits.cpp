@@ -19,6 +19,7 @@
 #include "log/state/catalog_rules.h"
 #include "log/state/edit_rights.h"
 #include "log/state/encoding.h"
+#include "log/state/epochs.h"
 #include "log/state/layout_rules.h"
 #include "log/state/references.h"
 #include "log/state/rounding_rules.h"
@@ -27,8 +28,6 @@
 namespace upwell {
 namespace {
 
-// Spreads the first chunks of successive arrays, which for small ones are their only chunks.
-constexpr std::uint64_t kShardOffsetStep = 7919;
 // A few bytes of edit can copy the whole catalog, on every node and again at each restart.
 constexpr std::int64_t kMaxCopiedBytes = 64 * kMiB;
 // Names are whole paths, so every node rewrites each entry that moves, and answers nobody
@@ -250,6 +249,9 @@ class Editor {
         return result_.users.Revoke(edit.revoke_user());
       case pb::Edit::kResumeUser:
         return result_.users.Resume(edit.resume_user());
+      case pb::Edit::kSetQuota:
+        if (!result_.quotas) result_.quotas = state_.quotas;
+        return ApplyQuota(edit.set_quota(), *result_.quotas);
       case pb::Edit::kExpectShape:
         return CheckShape(state_.level, catalog_, edit.expect_shape());
       case pb::Edit::kHistory:
@@ -306,10 +308,6 @@ class Editor {
     return {};
   }
 
-  std::int64_t ShardOffsetOf(std::uint64_t array) const {
-    return static_cast<std::int64_t>(array * kShardOffsetStep % state_.shards.size());
-  }
-
   Status CreateArray(const pb::Edit::CreateArray& create) {
     const std::uint64_t id = result_.next_array++;
     pb::ArrayEntry encoded;
@@ -318,8 +316,12 @@ class Editor {
     if (state_.level < Level::kRelease04) encoded.mutable_spec()->clear_keep_bits();
     if (state_.level < Level::kRelease05) encoded.mutable_spec()->clear_packed();
     *encoded.mutable_shard_strides() = create.shard_strides();
-    encoded.set_shard_count(std::ssize(state_.shards));
-    encoded.set_shard_offset(ShardOffsetOf(id));
+    // Other shards may have come into use since its strides were chosen.
+    const bool has_count = state_.level >= Level::kRelease07 && create.shard_count() != 0 &&
+                           create.shard_count() <= state_.ShardsEverUsed();
+    encoded.set_shard_count(has_count ? create.shard_count() : state_.ShardsInUse());
+    encoded.set_shard_offset(ShardOffsetOf(ArrayId{id}, encoded.shard_count()));
+    if (state_.level >= Level::kRelease07) encoded.set_touched_steps(0);
     if (state_.level >= Level::kRelease02) encoded.set_slice_steps(create.slice_steps());
     if (state_.level >= Level::kRelease02 && create.attached()) encoded.mutable_source();
     if (state_.level >= Level::kRelease03) encoded.set_settled_steps(0);
@@ -342,7 +344,7 @@ class Editor {
   Status AddLayout(const pb::Edit::AddLayout& edit) {
     return draft_.Revise(edit.array(), [&](ArrayEntry& array) {
       const std::uint64_t id = result_.next_array++;
-      UPWELL_LET(copy, NewCopyOf(array, edit, ArrayId{id}, ShardOffsetOf(id)));
+      UPWELL_LET(copy, NewCopyOf(array, edit, ArrayId{id}));
       if (catalog_.names.contains(copy.spec.name)) {
         return Error(Code::kAlreadyExists, "array '{}' has that layout", array.spec.name);
       }

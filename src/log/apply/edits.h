@@ -23,6 +23,7 @@ struct EditedCatalog {
   std::uint64_t created = 0;  // The id of the last array or group that they made.
   std::optional<HistoryState> history = {};
   std::optional<Reverted> reverted = {};
+  std::optional<Quotas> quotas = {};
 };
 
 // `state.version` is the change's own. Fails if any edit does or is beyond its author's rights, or

@@ -18,14 +18,15 @@
 #include "log/history/history_settings.h"
 #include "log/history/moments.h"
 #include "log/state/encoding.h"
+#include "log/state/epochs.h"
 #include "log/state/layout_rules.h"
 #include "log/state/panel.h"
 #include "log/state/prepared.h"
+#include "log/state/standby_rules.h"
 
 namespace upwell {
 namespace {
 
-constexpr std::uint32_t kMaxShards = 65'536;
 constexpr std::uint64_t kFirstArrayIds = std::uint64_t{1} << 41;
 constexpr std::uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;  // Odd, so that it loses no bit.
 // A sweep visits every decided change, so it waits until it may remove one in this many.
@@ -222,6 +223,10 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
     case pb::Record::kClosed:
       state_.closed = record.closed();
       return {};
+    case pb::Record::kStandby:
+      return ApplyStandby(state_, record.standby());
+    case pb::Record::kNewEpochs:
+      return BeginEpochs(state_, record.new_epochs());
     case pb::Record::kRecoverable:
       return AcceptRecoveryPoint(Version{record.recoverable()});
     default:
@@ -248,6 +253,8 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   if (began >= state_.version) return {Code::kInvalidArgument, "the change began in the future"};
   for (const pb::Edit& edit : change.edits()) UPWELL_TRY(CheckKindExists(edit, state_.level));
 
+  if (change.give_up() && !change.past_quota().empty() && state_.level >= Level::kRelease07)
+    return {Code::kQuotaExceeded, change.past_quota()};
   if (change.give_up()) return {Code::kCancelled, "its writer gave the change up"};
   UPWELL_TRY(state_.CheckOpenFor(change));
 
@@ -282,6 +289,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     state_.users = std::move(edited->users);
     state_.next_array = edited->next_array;
     if (edited->history) state_.history = *std::move(edited->history);
+    if (edited->quotas) state_.quotas = *std::move(edited->quotas);
     if (edited->created != 0) created_[state_.version] = edited->created;
     if (edited->frees_data) state_.last_freed = state_.version;
   }
@@ -295,6 +303,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     for (const auto& part : write->parts) {
       if (!part.clears()) SettleSteps(state_, part.array->id(), part.box);
     }
+    NoteClearedSteps(state_, *write);
     unarchived_.Add(*write);
   }
   NoteWrittenSteps(state_, change, marks);

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/status.h"
+#include "log/state/eras.h"
 #include "log/state/node_units.h"
 
 namespace upwell {
@@ -129,6 +130,22 @@ Status SetHomes(LogState& state, const pb::Homes& homes) {
   return {};
 }
 
+Status AddShards(LogState& state, std::uint32_t count) {
+  if (count <= state.shards.size() || count > kMaxShards) return Outdated();
+  state.shards_ever_used = state.ShardsEverUsed();
+  state.shards_in_use = state.ShardsInUse();
+  // Their folders may hold what a recovery has undone. Objects are told apart by their revisions.
+  state.shards.resize(count, {.revision = FirstVersionOfEra(state.found.era())});
+  return {};
+}
+
+Status UseShards(LogState& state, std::uint32_t count) {
+  if (count == 0 || count > state.shards.size()) return Outdated();
+  state.shards_ever_used = std::max<std::int64_t>(state.ShardsEverUsed(), count);
+  state.shards_in_use = count;
+  return {};
+}
+
 Status Drain(LogState& state, const pb::Drain& drain) {
   const NodeId id{drain.node()};
   const auto node = state.nodes.find(id);
@@ -181,6 +198,10 @@ Status Dispatch(LogState& state, const pb::Record& record) {
       return Forget(state, MemberId{record.gone()});
     case pb::Record::kHomes:
       return SetHomes(state, record.homes());
+    case pb::Record::kAddShards:
+      return AddShards(state, record.add_shards());
+    case pb::Record::kUseShards:
+      return UseShards(state, record.use_shards());
     case pb::Record::kDrain:
       return Drain(state, record.drain());
     case pb::Record::kQuarantine:

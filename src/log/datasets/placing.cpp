@@ -1,6 +1,7 @@
 #include "log/datasets/placing.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <ranges>
 #include <set>
@@ -12,6 +13,25 @@ namespace upwell {
 namespace {
 
 using Labels = std::vector<StepLabel>;
+
+constexpr std::int64_t kMaxGapSteps = 10'000;
+constexpr long double kIntervalSlack = 1e-6L;  // Of an interval, for labels in floats.
+
+// How many intervals `to` lies after `from`, if that is a whole number.
+std::optional<long double> IntervalsBetween(const StepLabel& from, const StepLabel& to,
+                                            long double interval) {
+  const auto* first = std::get_if<long double>(&from);
+  const auto* last = std::get_if<long double>(&to);
+  if (first == nullptr || last == nullptr) return std::nullopt;
+  const long double count = (*last - *first) / interval;
+  if (std::abs(count - std::rint(count)) <= kIntervalSlack) return std::rint(count);
+  return std::nullopt;
+}
+
+// Whether the step is a gap that was left for this label.
+bool IsGapFor(const StepTable& table, std::int64_t step, const StepLabel& label) {
+  return table.gaps.Covers(step, step + 1) && IsPresent(label) && table.Key()->At(step) == label;
+}
 
 // How neighbouring numbers compare. Missing labels and text do not count.
 struct Trend {
@@ -68,8 +88,13 @@ class Placer {
 
   std::int64_t Choose() const {
     if (!IsPresent(key_.given.front())) return table_.next;
-    const std::int64_t first_free = FirstCandidate();
     const StepLabel& first = key_.given.front();
+    for (const auto& [start, stop] : table_.gaps.runs()) {
+      for (std::int64_t step = start; step < stop; ++step) {
+        if (IsGapFor(table_, step, first)) return step;
+      }
+    }
+    const std::int64_t first_free = FirstCandidate();
     const bool backwards = RanBackwards(key_);
     std::int64_t past_labels = first_free;
     bool is_latest = true;
@@ -90,7 +115,8 @@ class Placer {
       }
       if (IsRetry(steps)) return Twice(*clock_, clock_->given.back());
     }
-    return MustKeepOrder(*clock_, steps) ? CheckOrder(*clock_, steps) : Status();
+    if (MustKeepOrder(*clock_, steps)) UPWELL_TRY(CheckOrder(*clock_, steps));
+    return table_.interval > 0 ? CheckInterval(steps) : Status();
   }
 
  private:
@@ -237,6 +263,23 @@ class Placer {
     return {};
   }
 
+  Status CheckInterval(const Range& steps) const {
+    const StepLabel* before = &key_.At(steps.start - 1);
+    for (std::int64_t step = steps.start; step < steps.stop; ++step) {
+      const StepLabel& label = key_.given[step - steps.start];
+      if (IsPresent(*before) && label != key_.At(step) &&
+          IntervalsBetween(*before, label, table_.interval) != 1) {
+        return Error(Code::kInvalidArgument,
+                     "'{}' would have the label {} after {} (as they are stored), but the run's "
+                     "interval is {:g}. Only an append's first step may leave a gap, and only of "
+                     "whole intervals",
+                     key_.name, ToString(label), ToString(*before), table_.interval);
+      }
+      before = &label;
+    }
+    return {};
+  }
+
   Status Twice(const LabelColumn& column, const StepLabel& label) const {
     return Error(Code::kInvalidArgument,
                  "'{}' would have the label {} twice (as it is stored); if this append is a retry, "
@@ -285,6 +328,8 @@ const LabelColumn* StepTable::Key() const {
 }
 
 bool StepTable::KeepsLabels(std::int64_t step, std::int64_t start) const {
+  // A gap has only the key's label.
+  if (interval > 0 && IsGapFor(*this, step, Key()->given[step - start])) return true;
   return !columns.empty() && std::ranges::all_of(columns, [&](const LabelColumn& column) {
     return IsPresent(column.At(step)) && column.At(step) == column.given[step - start];
   });
@@ -317,6 +362,27 @@ Result<std::int64_t> PlaceSteps(const StepTable& table, const PlaceRequest& requ
   }
   if (placer) UPWELL_TRY(placer->Check({start, start + request.count}));
   return start;
+}
+
+Result<std::vector<StepLabel>> LabelsOfGap(const StepTable& table, const PlaceRequest& request) {
+  std::vector<StepLabel> labels;
+  const LabelColumn* key = table.Key();
+  if (table.interval <= 0 || request.count == 0 || key == nullptr) return labels;
+  const std::int64_t start = request.step ? table.length : Placer(table, request, *key).Choose();
+  const StepLabel& before = key->At(start - 1);
+  const auto count = IntervalsBetween(before, key->given.front(), table.interval);
+  if (!count || *count <= 1 || key->At(start) == key->given.front()) return labels;
+  if (request.step && *request.step != start + *count - 1) return labels;
+  if (*count - 1 > kMaxGapSteps) {
+    return Error(
+        Code::kInvalidArgument,
+        "'{}' would have the label {} after {} (as they are stored), which leaves a gap of "
+        "over {} steps; if that is meant, end the run's interval for this append",
+        key->name, ToString(key->given.front()), ToString(before), kMaxGapSteps);
+  }
+  for (std::int64_t step = 1; step < *count; ++step)
+    labels.emplace_back(std::get<long double>(before) + step * table.interval);
+  return labels;
 }
 
 }  // namespace upwell

@@ -46,6 +46,9 @@ struct StepTable {
   // Where the run went back to. Withdrawn steps before that have been passed over.
   std::int64_t next = 0;
   std::vector<LabelColumn> columns = {};  // The outermost first.
+  // If it is not zero, the key's labels rise by just this much from step to step.
+  long double interval = 0;
+  RangeSet gaps = {};  // With an interval, the steps that no variable has written or withdrawn.
 };
 
 struct PlaceRequest {
@@ -61,5 +64,9 @@ struct PlaceRequest {
 // The index of the first new step. The others follow it. Fails with kInvalidArgument if a label
 // would be there twice or out of order, and with kOutOfRange if `step` would leave a gap.
 Result<std::int64_t> PlaceSteps(const StepTable& table, const PlaceRequest& request);
+
+// The key's labels for the steps that must be added, unwritten, before the new ones can be placed.
+// Fails with kInvalidArgument if they are so many that the new time is likely a slip.
+Result<std::vector<StepLabel>> LabelsOfGap(const StepTable& table, const PlaceRequest& request);
 
 }  // namespace upwell

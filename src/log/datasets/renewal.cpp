@@ -4,7 +4,9 @@
 
 #include "base/limits.h"
 #include "base/status.h"
+#include "grid/coverage.h"
 #include "grid/cuts.h"
+#include "grid/packed_fill.h"
 #include "log/datasets/cover.h"
 #include "log/datasets/rerun_marks.h"
 #include "log/datasets/step_rules.h"
@@ -139,6 +141,29 @@ Status CheckNotMixed(const ArrayEntry& array, int axis, const RerunMarks& marks,
                "since, so it may mix two runs; write that whole step at once, or if its cells are "
                "of one run, unpublish {} with keep_cells=True. Let only one rank call unpublish",
                step, array.spec.name, keeper);
+}
+
+// Refuses to empty `steps` of an array that has no way to show a cell as missing, unless the same
+// change writes all of them.
+Status CheckMayEmpty(const ArrayEntry& array, int axis, const RangeSet& steps,
+                     const CommittedWrite& write) {
+  if (steps.empty()) return {};
+  ArraySpec spec = array.spec;
+  spec.attributes = array.attributes.Unpack();
+  if (!UnpacksItsFill(spec)) return {};
+  Box all;
+  for (const std::int64_t extent : spec.shape) all.push_back({0, extent});
+  std::vector<Box> boxes;
+  for (const CommittedWrite::Part& part : write.parts) {
+    if (part.array->id() == array.id() && !part.clears()) boxes.push_back(part.box);
+  }
+  const RangeSet left = steps - CoveredSteps(all, axis, boxes);
+  if (left.empty()) return {};
+  return Error(Code::kInvalidArgument,
+               "'{}' is packed with no marker, so the cells of the withdrawn step {} that this "
+               "commit empties would read as values; write that whole step in one commit, or "
+               "unpublish with keep_cells=True",
+               spec.name, left.runs().begin()->first);
 }
 
 // A freed chunk may have any image or none, so all of it is cleared.
@@ -403,6 +428,9 @@ Status Renewal::AddClears(const Catalog& before, const Catalog& after,
     if (own.renewed.empty()) continue;
     const auto& [id, axis] = place;
     const auto array = after.Find(id);
+    // A late variable never holds its run up.
+    const RangeSet& emptied = array->steps.late || own.is_label ? own.written : own.renewed;
+    UPWELL_TRY(CheckMayEmpty(*array, axis, emptied - filled[place], write));
     RangeSet cleared = own.is_label ? RangeSet() : own.renewed;
     if (axis == array->layout->order_dim) {
       RangeSet freed = own.renewed & array->dropped;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
 #include "base/limits.h"
+#include "grid/coverage.h"
 #include "grid/cuts.h"
 
 namespace upwell {
@@ -18,21 +18,6 @@ RangeSet MarkedRuns(const Bounds& bounds, const RangeSet& within) {
   RangeSet steps;
   for (int i = 0; i + 1 < bounds.size(); i += 2) steps.Add(bounds[i], bounds[i + 1]);
   return steps & within;
-}
-
-// A fingerprint of the cells that the box has in one step, or zero if it has gaps. Those of boxes
-// add up to that of their union just if they do not overlap, whatever their order. So a step of
-// thousands of tiles takes one number.
-std::uint64_t FingerprintOfCells(const Box& box, int axis) {
-  std::uint64_t product = 1;
-  for (int dim = 0; dim < box.rank(); ++dim) {
-    const Range& range = box[dim];
-    if (dim == axis) continue;
-    if (range.step != 1 && range.count() > 1) return 0;
-    const auto edge = [dim](std::int64_t index) { return Checksum(std::to_string(index), dim); };
-    product *= edge(range.start + range.count()) - edge(range.start);
-  }
-  return product;
 }
 
 void DropIdleTallies(RerunMarks& marks) {

@@ -16,6 +16,7 @@
 #include "log/state/breadth.h"
 #include "log/state/catalog_rules.h"
 #include "log/state/encoding.h"
+#include "log/state/epochs.h"
 #include "log/state/references.h"
 #include "log/state/source_rules.h"
 #include "log/state/written_regions.h"
@@ -284,6 +285,7 @@ class Reverter {
     if (state_.level >= Level::kRelease07) {
       entry->steps.restarts =
           std::max(entry->steps.restarts, FirstRestartsOfEra(state_.found.era()));
+      entry->touched_steps = TouchedSteps(*latest);
     }
     entry->settled_steps = then.settled_steps;
     entry->watch_key = 0;
@@ -309,6 +311,7 @@ class Reverter {
     entry.reverted_at = latest.reverted_at;
     entry.reached_shape = latest.reached_shape;
     entry.relabellings = latest.relabellings;
+    entry.touched_steps = latest.touched_steps;
   }
 
   // A layout follows the revert's writes like any others. It is built anew for all else.

@@ -88,6 +88,10 @@ Declarations DeclarationsIn(const Attributes& group) {
                         .members_are_inferred = group.contains(kInferredMembersKey),
                         .finished = group.contains(kFinishedKey)};
   if (group.contains(kStepsKey)) declared.steps = group.at(kStepsKey);
+  for (auto at = group.lower_bound(kIntervalKeyStart);
+       at != group.end() && at->first.starts_with(kIntervalKeyStart); ++at) {
+    declared.intervals.emplace(at->first.substr(kIntervalKeyStart.size()), CountIn(at->second));
+  }
   if (const auto lines = LinesAt(group, kCycleMembersKey); !lines.empty()) {
     declared.cycle_member_count = CountIn(lines[0]);
     declared.cycle_members.assign(lines.begin() + 1, lines.end());

@@ -30,6 +30,9 @@ inline const std::string kKeptKey = "upwell:kept";
 // `IsMadeWithSteps`. It is empty if they disagree, and counts only while nothing names another.
 inline const std::string kMadeStepsKey = "upwell:made_steps";
 
+// With a dimension: the nanoseconds between the steps of the group's run. Only clients go by it.
+inline const std::string kIntervalKeyStart = "upwell:interval:";
+
 // Marks a group that holds the dimension although it has no coordinate for it.
 inline std::string OwnStepsKey(const std::string& dim) { return "upwell:own_steps:" + dim; }
 

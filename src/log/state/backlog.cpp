@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/status.h"
 #include "log/records/backlog.pb.h"
 #include "log/state/encoding.h"
 
@@ -19,6 +20,7 @@ void EncodeGeometry(const Geometry& array, pb::Backlog::Geometry* out) {
   out->set_shard_offset(layout.shard_offset);
   out->set_shard_count(layout.shard_count);
   out->set_slices(layout.slices);
+  Encode(layout, out->mutable_epochs());
   if (array.source) *out->mutable_source() = *array.source;
   for (int dim = 0; dim < layout.rank; ++dim) {
     out->add_chunk_shape(layout.chunk_shape[dim]);
@@ -33,21 +35,22 @@ Coords CoordsOf(const Numbers& numbers) {
   return coords;
 }
 
-Geometry DecodeGeometry(const pb::Backlog::Geometry& array) {
-  return {
-      std::make_shared<const Layout>(Layout{.array = ArrayId{array.array()},
-                                            .rank = array.shape_size(),
-                                            .order_dim = array.order_dim(),
-                                            .chunk_shape = CoordsOf(array.chunk_shape()),
-                                            .fill_value = array.fill_value(),
-                                            .codec = static_cast<Codec>(array.codec()),
-                                            .packs = array.packs(),
-                                            .shard_strides = CoordsOf(array.shard_strides()),
-                                            .shard_offset = array.shard_offset(),
-                                            .shard_count = array.shard_count(),
-                                            .slices = std::max<std::int64_t>(array.slices(), 1)}),
-      CoordsOf(array.shape()),
-      array.has_source() ? std::make_shared<pb::Source>(array.source()) : nullptr};
+Result<Geometry> DecodeGeometry(const pb::Backlog::Geometry& array) {
+  const Layout first{.array = ArrayId{array.array()},
+                     .rank = array.shape_size(),
+                     .order_dim = array.order_dim(),
+                     .chunk_shape = CoordsOf(array.chunk_shape()),
+                     .fill_value = array.fill_value(),
+                     .codec = static_cast<Codec>(array.codec()),
+                     .packs = array.packs(),
+                     .shard_strides = CoordsOf(array.shard_strides()),
+                     .shard_offset = array.shard_offset(),
+                     .shard_count = array.shard_count(),
+                     .slices = std::max<std::int64_t>(array.slices(), 1)};
+  if (first.rank > kMaxRank) return Status(Code::kDataLoss, "");
+  UPWELL_LET(layout, WithEpochs(first, array.epochs()));
+  return Geometry{layout, CoordsOf(array.shape()),
+                  array.has_source() ? std::make_shared<pb::Source>(array.source()) : nullptr};
 }
 
 Status Damaged() {
@@ -58,7 +61,7 @@ Status Damaged() {
 
 std::string EncodeBacklog(const Unarchived& unarchived) {
   pb::Backlog backlog;
-  std::map<std::tuple<ArrayId, Coords, std::int64_t>, int> places;
+  std::map<std::tuple<ArrayId, Coords, std::int64_t, Version>, int> places;
   unarchived.ForEach([&](const CommittedWrite& write) {
     pb::Backlog::Commit& commit = *backlog.add_commits();
     commit.set_version(Raw(write.version));
@@ -66,7 +69,8 @@ std::string EncodeBacklog(const Unarchived& unarchived) {
     for (const CommittedWrite::Part& part : write.parts) {
       const std::int64_t attached = part.array->source ? part.array->source->stop() : -1;
       const auto [place, is_new] = places.try_emplace(
-          {part.array->id(), part.array->shape, attached}, backlog.geometries_size());
+          {part.array->id(), part.array->shape, attached, part.array->layout->last_epoch()},
+          backlog.geometries_size());
       if (is_new) EncodeGeometry(*part.array, backlog.add_geometries());
       pb::Backlog::Part* out = commit.add_parts();
       out->set_geometry(place->second);
@@ -83,7 +87,9 @@ Result<Unarchived> DecodeBacklog(const std::string& snapshot) {
   if (!backlog.ParseFromString(snapshot)) return Damaged();
   std::vector<std::shared_ptr<const Geometry>> arrays;
   for (const pb::Backlog::Geometry& array : backlog.geometries()) {
-    arrays.push_back(std::make_shared<const Geometry>(DecodeGeometry(array)));
+    const Result<Geometry> geometry = DecodeGeometry(array);
+    if (!geometry.ok()) return Damaged();
+    arrays.push_back(std::make_shared<const Geometry>(*geometry));
   }
   Unarchived unarchived;
   for (const pb::Backlog::Commit& commit : backlog.commits()) {

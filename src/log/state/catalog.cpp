@@ -1,5 +1,6 @@
 #include "log/state/catalog.h"
 
+#include "base/sabotage.h"
 #include "base/status.h"
 #include "grid/spec.h"
 #include "log/records/declarations.h"
@@ -251,6 +252,16 @@ void Catalog::Put(std::shared_ptr<const ArrayEntry> entry) {
   names.Set(entry->spec.name, id);
   if (!entry->layouts.empty()) with_layouts_.Set(id, true);
   arrays.Set(id, std::move(entry));
+}
+
+void Catalog::PutLayout(const std::shared_ptr<const Layout>& layout) {
+  const auto with_layout = [&layout](const ArrayEntry& old) {
+    auto entry = std::make_shared<ArrayEntry>(old);
+    entry->layout = layout;
+    return entry;
+  };
+  Put(with_layout(*Find(layout->array)));
+  if (!Sabotaged("epoch-only-in-present")) history_.Revise(layout->array, with_layout);
 }
 
 void Catalog::Remove(ArrayId id) {

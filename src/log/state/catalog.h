@@ -106,6 +106,8 @@ struct ArrayEntry {
   std::vector<std::int64_t> reached_shape = {};
   // From level 7 on, of a label. Null until a write has changed it.
   std::shared_ptr<const pb::Relabellings> relabellings = {};
+  // See `TouchedSteps` in log/state/epochs.h. An array from before level 7 may have none.
+  std::optional<std::int64_t> touched_steps = {};
 
   // The record that last changed cells of this label, or zero.
   Version generation() const;
@@ -179,6 +181,8 @@ class Catalog {
   void Put(std::shared_ptr<const ArrayEntry> entry);
   void PutGroup(const std::string& name, std::shared_ptr<const Attributes> attributes);
   void PutSnapshot(const std::string& name, std::shared_ptr<const SnapshotEntry> snapshot);
+  // For a present array, and for all of its former entries.
+  void PutLayout(const std::shared_ptr<const Layout>& layout);
   void PutFormer(FormerEntry former) { history_.Add(std::move(former)); }
   void Remove(ArrayId id);
   void NoteDeleted(std::uint64_t id, const std::string& name) { history_.NoteDeleted(id, name); }
@@ -198,6 +202,7 @@ class Catalog {
   const PersistentMap<std::uint64_t, std::string>& group_names() const { return group_names_; }
   // The groups whose retention is from before level 5, and may wait for a declaration.
   const PersistentMap<std::string, bool>& with_old_retention() const { return with_old_retention_; }
+  bool has_copies() const { return copies_ > 0; }  // See `SnapshotEntry::copy`.
   // Leaves out the hidden copies that hold second layouts.
   std::size_t CountVisibleArrays() const;
   // Equal for equal catalogs. Takes constant time.

@@ -205,6 +205,18 @@ void CatalogHistory::Remove(const FormerEntry& former) {
     groups_by_id_.Erase({id, former.until});
 }
 
+void CatalogHistory::Revise(
+    ArrayId id, const std::function<std::shared_ptr<const ArrayEntry>(const ArrayEntry&)>& revise) {
+  const ById entries = by_id_;
+  for (auto entry = entries.lower_bound({id, Version{}});
+       entry != entries.end() && entry->first.first == id; ++entry) {
+    FormerEntry former = *entry->second;
+    Remove(former);
+    former.array = revise(*former.array);
+    Add(std::move(former));
+  }
+}
+
 // Each of its entries gets the name, since any of them may be the last that a snapshot sees.
 void CatalogHistory::NoteDeleted(std::uint64_t id, const std::string& name) {
   std::vector<Entry> entries;

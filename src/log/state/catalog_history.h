@@ -62,6 +62,10 @@ class CatalogHistory {
   bool IsSeen(const std::string& name) const { return NewestViewer(name, kLatest).has_value(); }
   void Add(FormerEntry former);
 
+  // Replaces each former entry of the array.
+  void Revise(ArrayId id,
+              const std::function<std::shared_ptr<const ArrayEntry>(const ArrayEntry&)>& revise);
+
   // Call when the array or group of that id is deleted.
   void NoteDeleted(std::uint64_t id, const std::string& name);
   // Null unless it was renamed and then deleted.

@@ -9,6 +9,7 @@
 #include "log/state/breadth.h"
 #include "log/state/catalog_rules.h"
 #include "log/state/encoding.h"
+#include "log/state/epochs.h"
 #include "log/state/layout_rules.h"
 #include "log/state/prepared.h"
 
@@ -135,6 +136,7 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
     UPWELL_TRY(rights.CheckWriteFound(array->spec.name));
     UPWELL_LET(box, DecodeBox(part.box()));
     UPWELL_TRY(array->Admits(box, admits_dropped_));
+    if (state.level >= Level::kRelease07) UPWELL_TRY(CheckEpoch(*array, part, box));
     UPWELL_TRY(rounded_.Check(state.level, *array, part));
     if (!is_revert_ &&
         (number == 0 || staged.parts(static_cast<int>(number) - 1).array() != part.array())) {

@@ -100,6 +100,7 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
     case pb::Edit::kAddUser:
     case pb::Edit::kRevokeUser:
     case pb::Edit::kResumeUser:
+    case pb::Edit::kSetQuota:
     case pb::Edit::KIND_NOT_SET:
       break;
   }

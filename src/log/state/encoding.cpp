@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "base/limits.h"
 #include "base/status.h"
 #include "grid/spec.h"
 
@@ -41,9 +42,24 @@ void Encode(const SecondLayout& second, pb::SecondLayout* out) {
   }
 }
 
+// Into a layout or an epoch. False if it is malformed.
+bool DecodeLattice(const auto& placement, int rank, std::int64_t shard_count, auto& lattice) {
+  const auto is_shard = [shard_count](std::int64_t n) { return n >= 0 && n < shard_count; };
+  if (placement.shard_strides_size() != rank || shard_count > INT32_MAX ||
+      !is_shard(placement.shard_offset()) ||
+      !std::ranges::all_of(placement.shard_strides(), is_shard)) {
+    return false;
+  }
+  std::ranges::copy(placement.shard_strides(), lattice.shard_strides.begin());
+  lattice.shard_offset = placement.shard_offset();
+  lattice.shard_count = shard_count;
+  return true;
+}
+
 Result<std::shared_ptr<const Layout>> DecodeLayout(const ArraySpec& spec, const auto& placement,
                                                    std::int64_t shard_count,
-                                                   std::int64_t slice_steps = 0) {
+                                                   std::int64_t slice_steps = 0,
+                                                   const EpochList& epochs = EpochList()) {
   UPWELL_TRY(CheckSpec(spec));
   Layout layout = LayoutOf(spec, ArrayId{placement.id()});
   std::int64_t& steps = layout.chunk_shape[layout.order_dim];
@@ -52,16 +68,9 @@ Result<std::shared_ptr<const Layout>> DecodeLayout(const ArraySpec& spec, const 
     steps = slice_steps;
     UPWELL_TRY(CheckLength(spec, layout));
   }
-  const auto is_shard = [shard_count](std::int64_t n) { return n >= 0 && n < shard_count; };
-  if (placement.shard_strides_size() != layout.rank || shard_count > INT32_MAX ||
-      !is_shard(placement.shard_offset()) ||
-      !std::ranges::all_of(placement.shard_strides(), is_shard)) {
+  if (!DecodeLattice(placement, layout.rank, shard_count, layout))
     return Error(Code::kInvalidArgument, "array '{}' has a malformed placement", spec.name);
-  }
-  std::ranges::copy(placement.shard_strides(), layout.shard_strides.begin());
-  layout.shard_offset = placement.shard_offset();
-  layout.shard_count = shard_count;
-  return std::make_shared<const Layout>(std::move(layout));
+  return WithEpochs(std::move(layout), epochs);
 }
 
 void EncodeRerun(int axis, const RerunMarks& marks, pb::RerunMarks& out) {
@@ -107,6 +116,8 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   for (int dim = 0; dim < layout.rank; ++dim) out->add_shard_strides(layout.shard_strides[dim]);
   out->set_shard_offset(layout.shard_offset);
   out->set_shard_count(layout.shard_count);
+  Encode(layout, out->mutable_epochs());
+  if (entry.touched_steps) out->set_touched_steps(*entry.touched_steps);
   out->set_shape_version(Raw(entry.shape_version));
   EncodeRuns(entry.dropped, out->mutable_dropped());
   EncodeRuns(entry.published, out->mutable_published());
@@ -208,11 +219,36 @@ ArraySpec Decode(const pb::Spec& spec) {
           .keep_bits = spec.has_keep_bits() ? std::optional(spec.keep_bits()) : std::nullopt};
 }
 
+void Encode(const Layout& layout, EpochList* out) {
+  for (const Epoch& epoch : layout.epochs) {
+    pb::Epoch& encoded = *out->Add();
+    encoded.set_first_step(epoch.first_step);
+    encoded.set_since(Raw(epoch.since));
+    for (int dim = 0; dim < layout.rank; ++dim) encoded.add_shard_strides(epoch.shard_strides[dim]);
+    encoded.set_shard_offset(epoch.shard_offset);
+    encoded.set_shard_count(epoch.shard_count);
+  }
+}
+
+Result<std::shared_ptr<const Layout>> WithEpochs(Layout layout, const EpochList& epochs) {
+  layout.epochs.clear();
+  for (std::int64_t least_step = 0; const pb::Epoch& encoded : epochs) {
+    Epoch epoch{.first_step = encoded.first_step(), .since = Version{encoded.since()}};
+    if (epoch.first_step < std::exchange(least_step, epoch.first_step) ||
+        epoch.first_step >= kMaxChunksPerDim ||
+        !DecodeLattice(encoded, layout.rank, encoded.shard_count(), epoch))
+      return Error(Code::kInvalidArgument, "array {} has a malformed epoch", Raw(layout.array));
+    layout.epochs.push_back(epoch);
+  }
+  return std::make_shared<const Layout>(std::move(layout));
+}
+
 Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
   if (entry.spec().codec() == "packed")
     return Error(Code::kInvalidArgument, "the codec 'packed' has a field of its own");
   ArraySpec spec = Decode(entry.spec());
-  UPWELL_LET(layout, DecodeLayout(spec, entry, entry.shard_count(), entry.slice_steps()));
+  UPWELL_LET(layout,
+             DecodeLayout(spec, entry, entry.shard_count(), entry.slice_steps(), entry.epochs()));
   const PackedAttributes attributes(std::exchange(spec.attributes, {}));
   std::vector<SecondLayout> layouts;
   for (const pb::SecondLayout& encoded : entry.layouts()) {
@@ -265,7 +301,9 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
       .reached_shape = {entry.reached_shape().begin(), entry.reached_shape().end()},
       .relabellings = entry.relabellings().writes().empty()
                           ? nullptr
-                          : std::make_shared<pb::Relabellings>(entry.relabellings())};
+                          : std::make_shared<pb::Relabellings>(entry.relabellings()),
+      .touched_steps =
+          entry.has_touched_steps() ? std::optional(entry.touched_steps()) : std::nullopt};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

@@ -8,6 +8,7 @@
 namespace upwell {
 
 using Numbers = google::protobuf::RepeatedField<std::int64_t>;
+using EpochList = google::protobuf::RepeatedPtrField<pb::Epoch>;
 using AttributeList = google::protobuf::RepeatedPtrField<pb::Attribute>;
 
 void Encode(const Box& box, Numbers* out);
@@ -19,6 +20,11 @@ Attributes Decode(const AttributeList& list);
 
 void Encode(const ArraySpec& spec, pb::Spec* out);
 ArraySpec Decode(const pb::Spec& spec);
+
+// Its epochs.
+void Encode(const Layout& layout, EpochList* out);
+// With these in place of its own.
+Result<std::shared_ptr<const Layout>> WithEpochs(Layout layout, const EpochList& epochs);
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out);
 Result<ArrayEntry> Decode(const pb::ArrayEntry& entry);

@@ -8,6 +8,7 @@
 #include "base/sabotage.h"
 #include "base/status.h"
 #include "log/state/encoding.h"
+#include "log/state/epochs.h"
 
 namespace upwell {
 namespace {
@@ -49,8 +50,7 @@ void Install(Revised revised, LogState& state) {
 
 }  // namespace
 
-Result<ArrayEntry> NewCopyOf(const ArrayEntry& array, const pb::Edit::AddLayout& edit, ArrayId id,
-                             std::int64_t shard_offset) {
+Result<ArrayEntry> NewCopyOf(const ArrayEntry& array, const pb::Edit::AddLayout& edit, ArrayId id) {
   if (array.spec.scalar || std::ranges::equal(edit.chunks(), array.spec.chunks)) {
     return Error(Code::kInvalidArgument, "array '{}' is stored in those chunks already",
                  array.spec.name);
@@ -65,7 +65,7 @@ Result<ArrayEntry> NewCopyOf(const ArrayEntry& array, const pb::Edit::AddLayout&
   Encode(spec, encoded.mutable_spec());
   *encoded.mutable_shard_strides() = edit.shard_strides();
   encoded.set_shard_count(array.layout->shard_count);
-  encoded.set_shard_offset(shard_offset);
+  encoded.set_shard_offset(ShardOffsetOf(id, array.layout->shard_count));
   return Decode(encoded);
 }
 

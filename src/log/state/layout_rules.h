@@ -6,8 +6,7 @@
 namespace upwell {
 
 // The entry of a new copy of `array`.
-Result<ArrayEntry> NewCopyOf(const ArrayEntry& array, const pb::Edit::AddLayout& edit, ArrayId id,
-                             std::int64_t shard_offset);
+Result<ArrayEntry> NewCopyOf(const ArrayEntry& array, const pb::Edit::AddLayout& edit, ArrayId id);
 
 // Each changes one of the array's layouts. After a failure, the array is of no use.
 Status ClaimSteps(ArrayEntry& array, const pb::Edit::LayoutClaim& edit);

@@ -42,6 +42,8 @@ std::vector<std::string*> NameFieldsOf(pb::Edit& edit) {
       return {edit.mutable_take_snapshot()->mutable_group()};
     case pb::Edit::kHistory:
       return {edit.mutable_history()->mutable_name()};
+    case pb::Edit::kSetQuota:
+      return {edit.mutable_set_quota()->mutable_name()};
     case pb::Edit::kDeclare:
       return {edit.mutable_declare()->mutable_name()};
     default:

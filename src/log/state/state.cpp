@@ -149,10 +149,19 @@ pb::State Encode(const LogState& state) {
   out.set_pulse_wanted(Raw(state.pulse_wanted));
   for (const Version pulse : state.equal_pulses) out.add_equal_pulses(Raw(pulse));
   out.set_closed(state.closed);
+  out.set_shards_in_use(state.shards_in_use);
+  out.set_shards_ever_used(state.shards_ever_used);
+  out.set_last_epoch(Raw(state.last_epoch));
+  if (state.standby.since() != 0) *out.mutable_standby() = state.standby;
   if (state.panel.since() != 0) *out.mutable_panel() = state.panel;
   out.set_write_horizon(Raw(state.write_horizon));
   Encode(*state.catalog, out.mutable_catalog());
   state.users.Encode(out.mutable_users());
+  for (const auto& [name, bytes] : state.quotas) {
+    pb::Quota& quota = *out.add_quotas();
+    quota.set_name(name);
+    quota.set_bytes(bytes);
+  }
   for (const auto& [id, node] : state.nodes) {
     pb::State::Node* encoded = out.add_nodes();
     *encoded->mutable_registration() = node.registration;
@@ -205,8 +214,15 @@ Result<LogState> Decode(const pb::State& state) {
                .pulse_wanted = Version{state.pulse_wanted()},
                .catalog = std::make_shared<const Catalog>(std::move(catalog))};
   out.closed = state.closed();
+  if (std::cmp_greater(std::max(state.shards_in_use(), state.shards_ever_used()),
+                       state.shards_size()))
+    return Error(Code::kDataLoss, "the log's state uses shards that it lacks");
+  out.shards_in_use = state.shards_in_use();
+  out.shards_ever_used = state.shards_ever_used();
+  out.last_epoch = Version{state.last_epoch()};
   for (const std::uint64_t pulse : state.equal_pulses()) out.equal_pulses.push_back(Version{pulse});
   out.panel = state.panel();
+  out.standby = state.standby();
   out.write_horizon = Version{state.write_horizon()};
   out.history = Decode(state.history());
   out.decided.assign(state.decided().begin(), state.decided().end());
@@ -218,6 +234,7 @@ Result<LogState> Decode(const pb::State& state) {
   for (const pb::WriteMarks& marks : state.write_marks())
     out.write_marks.Set(ArrayId{marks.array()}, marks);
   for (const pb::User& user : state.users()) UPWELL_TRY(out.users.Add(user, Version{user.grant()}));
+  for (const pb::Quota& quota : state.quotas()) UPWELL_TRY(ApplyQuota(quota, out.quotas));
   for (const pb::State::Node& node : state.nodes()) {
     out.nodes[NodeId{node.registration().node()}] = {node.registration(), MemberId{node.member()},
                                                      node.draining(),     node.drained(),

@@ -15,9 +15,12 @@
 #include "log/state/catalog.h"
 #include "log/state/history_state.h"
 #include "log/state/lost_pieces.h"
+#include "log/state/quotas.h"
 #include "log/state/users.h"
 
 namespace upwell {
+
+inline constexpr std::uint32_t kMaxShards = 65'536;
 
 struct NodeEntry {
   pb::Register registration;
@@ -103,9 +106,24 @@ struct LogState {
   // it that has been started on its own.
   std::map<Version, std::uint64_t> starts = {};
   HistoryState history = {};  // From level 5 on.
+  Quotas quotas = {};         // From level 7 on.
+  pb::Standby standby = {};   // From level 7 on. See log/state/standby_rules.h.
+  // These three from level 7 on, and zero until shards are first added. See log/state/epochs.h.
+  std::int64_t shards_in_use = 0;
+  std::int64_t shards_ever_used = 0;
+  Version last_epoch{};  // Of any array.
 
   bool founded() const { return !shards.empty(); }
-  const ShardEntry& shard(ShardId id) const { return shards[Raw(id)]; }
+  // One that was added later is empty here.
+  const ShardEntry& shard(ShardId id) const {
+    static const ShardEntry empty;
+    return Raw(id) < shards.size() ? shards[Raw(id)] : empty;
+  }
+  bool HasGrown() const { return shards_in_use != 0; }
+  // New arrays and epochs lie on the first so many.
+  std::int64_t ShardsInUse() const { return HasGrown() ? shards_in_use : std::ssize(shards); }
+  // No array lies on any later one, so clients are not told of those.
+  std::int64_t ShardsEverUsed() const { return HasGrown() ? shards_ever_used : std::ssize(shards); }
   // How many machines are to keep each shard.
   std::size_t copies() const {
     return level >= Level::kRelease05 && found.copies() == kMostCopies ? kMostCopies

@@ -52,7 +52,8 @@ void Unarchived::Segment::Add(const CommittedWrite& write) {
     }
     const auto [newest, is_first] = newest_of_array.try_emplace(array->id());
     if (is_first || arrays[newest->second]->shape != array->shape ||
-        arrays[newest->second]->source != array->source) {
+        arrays[newest->second]->source != array->source ||
+        arrays[newest->second]->layout->last_epoch() != array->layout->last_epoch()) {
       newest->second = arrays.size();
       arrays.push_back(array);
     }

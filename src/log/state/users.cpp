@@ -26,17 +26,6 @@ const UserEntry* EntryIn(const PersistentMap<Key, Users::Entry>& entries, const 
   return entry == nullptr ? nullptr : entry->get();
 }
 
-// A dataset is built as ".staging/ID:TARGET/...", with TARGET's slashes escaped, and then renamed.
-// Meanwhile it has the rights of its target.
-std::string TargetOf(std::string_view name) {
-  if (!IsWithin(name, kStagingGroup) || name == kStagingGroup) return std::string(name);
-  std::string_view attempt = name.substr(kStagingGroup.size() + 1);
-  attempt = attempt.substr(0, attempt.find('/'));
-  const std::size_t colon = attempt.find(':');
-  if (colon == std::string_view::npos) return std::string(name);
-  return absl::StrReplaceAll(std::string(attempt.substr(colon + 1)), {{"%2F", "/"}, {"%25", "%"}});
-}
-
 bool IsWithinAny(std::string_view name, const std::vector<std::string>& groups) {
   const std::string target = TargetOf(name);
   return std::ranges::any_of(groups, [&](const auto& group) { return IsWithin(target, group); });
@@ -83,6 +72,21 @@ Status CheckUser(const User& user) {
         place.substr(0, kMaxNameBytes));
   }
   return {};
+}
+
+// A dataset is built as ".staging/ID:TARGET/...", with TARGET's slashes escaped, and then renamed.
+// Meanwhile it has the rights of its target.
+std::string TargetOf(std::string_view name) {
+  if (!IsWithin(name, kStagingGroup) || name == kStagingGroup) return std::string(name);
+  std::string_view attempt = name.substr(kStagingGroup.size() + 1);
+  attempt = attempt.substr(0, attempt.find('/'));
+  const std::size_t colon = attempt.find(':');
+  if (colon == std::string_view::npos) return std::string(name);
+  return absl::StrReplaceAll(std::string(attempt.substr(colon + 1)), {{"%2F", "/"}, {"%25", "%"}});
+}
+
+bool IsRoleThatWrites(std::string_view name) {
+  return name == "local" || (name != kRoleNames[0] && std::ranges::count(kRoleNames, name) > 0);
 }
 
 bool IsStaged(std::string_view name) { return IsWithin(name, kStagingGroup); }

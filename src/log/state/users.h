@@ -26,6 +26,10 @@ void Encode(const User& user, pb::User* out);
 std::string StagingGroupFor(std::string_view id, std::string target);
 // Whether it lies in such a group.
 bool IsStaged(std::string_view name);
+// Its target if so, and otherwise itself.
+std::string TargetOf(std::string_view name);
+// Takes an author's name. Everyone is "local" in a cluster without tokens.
+bool IsRoleThatWrites(std::string_view name);
 User Decode(const pb::User& user);
 
 // A copy takes constant time.

@@ -71,6 +71,11 @@ std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& c
       deeds.push_back(fmt::format("released snapshot {:?}", edit.release_snapshot_by_name()));
     } else if (edit.has_history()) {
       deeds.push_back(EditingHistory(edit.history(), name_of(edit.history().name())));
+    } else if (edit.has_set_quota()) {
+      const pb::Quota& quota = edit.set_quota();
+      deeds.push_back(
+          fmt::format("set the quota of {:?} to {}", name_of(quota.name()),
+                      quota.has_bytes() ? fmt::format("{} bytes", quota.bytes()) : "none"));
     } else if (edit.has_add_user()) {
       deeds.push_back(Adding(edit.add_user()));
     } else if (edit.has_revoke_user()) {

@@ -12,6 +12,7 @@
 #include "log/state/catalog_rules.h"
 #include "log/state/commit_rules.h"
 #include "log/state/encoding.h"
+#include "log/state/epochs.h"
 
 namespace upwell {
 namespace {
@@ -98,6 +99,8 @@ std::string Receipts::Seal(Block receipt) {
 }
 
 Status Receipts::Check(const LogState& state, const pb::Change& change, const Account& account) {
+  // Or else the log might judge it by other shards than the receipts were checked for.
+  UPWELL_TRY(CheckEpochs(*state.catalog, change));
   std::int64_t chunks_left = kMaxChunksPerCommit;
   for (const pb::Change& part : change.prepared()) {
     UPWELL_TRY(CheckOne(state, part, change.began(), account, chunks_left));

@@ -5,16 +5,27 @@
 
 #include <algorithm>
 
+#include "base/scheduler.h"
 #include "base/status.h"
 #include "node/archive/archive_names.h"
 
 namespace upwell {
+namespace {
+
+// Long enough for a running cluster to replace its committer and go on with its pulses.
+constexpr Duration kWatchTime = 3 * kPulsePeriod + 1s;
+
+}  // namespace
 
 std::string MarkerName(std::uint64_t cluster_id) {
   return fmt::format("{}{:016x}", kMarkerFolder, cluster_id);
 }
 
 bool Pulse::IsFirst() const { return position == FirstVersionOfEra(EraOf(position)); }
+
+Pulse FirstPulseOf(const pb::Found& found) {
+  return {FirstVersionOfEra(found.era()), found.life()};
+}
 
 std::string PulseName(std::uint64_t cluster_id, Pulse pulse) {
   const std::string name =
@@ -71,6 +82,30 @@ bool Markers::Outlive(const pb::Found& found) const {
 Task<Result<Markers>> ReadMarkers(Archive& archive, std::uint64_t cluster_id) {
   UPWELL_CO_LET(entries, co_await archive.List(std::string(kMarkerFolder)));
   co_return Markers(entries, cluster_id);
+}
+
+Status StillInUse() {
+  return {Code::kAlreadyExists,
+          "a cluster is running on this archive. To recover it, stop all its nodes first. To try a "
+          "restore beside it, run `upwell up --dir NEW --from BACKUP`"};
+}
+
+Status JudgeChange(const Markers& before, const Markers& after) {
+  const auto is_of_new_life = [&](Pulse pulse) {
+    return std::ranges::count(before.pulses, pulse.life, &Pulse::life) == 0;
+  };
+  if (std::ranges::any_of(after.pulses, is_of_new_life)) return StillInUse();
+  return {Code::kOutdated, "the archive has changed"};
+}
+
+Task<Status> WatchForLife(Archive& archive, std::uint64_t cluster_id, const Markers& first) {
+  for (const MonotonicTime end = Now() + kWatchTime; !first.pulses.empty() && Now() < end;) {
+    co_await Sleep(kPulsePeriod / 4);
+    UPWELL_CO_LET(later, co_await ReadMarkers(archive, cluster_id));
+    UPWELL_CO_TRY(later.owner);
+    if (!std::ranges::includes(first.pulses, later.pulses)) co_return JudgeChange(first, later);
+  }
+  co_return Status();
 }
 
 }  // namespace upwell

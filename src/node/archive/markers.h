@@ -26,10 +26,14 @@ struct Pulse {
       0;  // Of the log at that position. Zero in a first one, or below level 6.
   auto operator<=>(const Pulse&) const = default;
 
-  // Whether a recovery stored it, and not a cluster that ran.
+  // Whether a recovery stored it, or it marks a standby. No cluster that runs there does.
   bool IsFirst() const;
 };
+Pulse FirstPulseOf(const pb::Found& found);
 std::string PulseName(std::uint64_t cluster_id, Pulse pulse);
+
+// How the locks in a backup begin.
+inline constexpr std::string_view kBackupLockPrefix = "backup/upwell-lock-";
 
 // A copy of a pulse. See `GuardedArchive::MendPulse`.
 inline constexpr std::string_view kSpareFolder = "spare/";
@@ -52,5 +56,12 @@ struct Markers {
   bool Outlive(const pb::Found& found) const;
 };
 Task<Result<Markers>> ReadMarkers(Archive& archive, std::uint64_t cluster_id);
+
+Status StillInUse();
+// What it means that the pulses have changed: kAlreadyExists for a new life, and otherwise
+// kOutdated, since a stopped cluster's last requests may still be on their way.
+Status JudgeChange(const Markers& before, const Markers& after);
+// Fails like that if a cluster shows life within some seconds. A backup has no pulses to wait for.
+Task<Status> WatchForLife(Archive& archive, std::uint64_t cluster_id, const Markers& first);
 
 }  // namespace upwell

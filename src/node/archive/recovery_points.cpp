@@ -1,6 +1,7 @@
 #include "node/archive/recovery_points.h"
 
 #include "base/status.h"
+#include "log/state/missed_pieces.h"
 #include "node/archive/archive_names.h"
 
 namespace upwell {
@@ -37,6 +38,30 @@ Task<Result<Bytes>> ReadEither(Archive& archive, Copies names, bool* mended = nu
 }
 
 }  // namespace
+
+LogState PointOfCheckpoint(const LogMachine& machine) {
+  const LogState& present = machine.state();
+  LogState point = machine.checkpoint();
+  for (std::size_t i = 0; i < point.shards.size(); ++i) {
+    point.shards[i].root = present.shards[i].root;
+    point.shards[i].revision = present.shards[i].revision;
+    point.shards[i].archived_through = point.version;
+  }
+  point.lost = present.lost;  // It explains the holes in those roots.
+  for (const auto& [key, piece] : present.lost) {
+    if (key.version > point.version) point.lost.Erase(key);
+  }
+  return point;
+}
+
+std::shared_ptr<const ArrayEntry> FindArrayThatAwaitsWrite(const LogState& point) {
+  const MissedPieces missed(*point.catalog);
+  for (const auto& [key, piece] : point.lost) {
+    if (auto array = point.catalog->FindReadable(key.chunk); array && missed.Awaits(*piece))
+      return array;
+  }
+  return nullptr;
+}
 
 Task<Result<LogState>> ReadRecoveryPoint(Archive& archive, Version taken_at) {
   UPWELL_CO_LET(point, co_await ReadEither(archive, RecoveryPointCopies(taken_at)));

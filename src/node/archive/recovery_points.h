@@ -7,10 +7,17 @@
 #include <string>
 #include <vector>
 
-#include "log/state/state.h"
+#include "log/apply/machine.h"
 #include "runtime/archive.h"
 
 namespace upwell {
+
+// The newest checkpoint with the present roots, which must all have reached it.
+LogState PointOfCheckpoint(const LogMachine& machine);
+
+// One with a hole that the cluster would mend from its disks, which a copy must do without. Null if
+// there is none.
+std::shared_ptr<const ArrayEntry> FindArrayThatAwaitsWrite(const LogState& point);
 
 // Fails with kDataLoss if both copies are missing or damaged.
 Task<Result<LogState>> ReadRecoveryPoint(Archive& archive, Version taken_at);

@@ -27,8 +27,8 @@ class BacklogBudget {
 
   // Whether write-back should start, so that writers need not wait.
   bool IsHalfSpent() const { return Passes(budget_bytes_ / 2); }
-  // Whether further writes must wait.
-  bool IsSpent() const { return Passes(budget_bytes_); }
+  // Whether further writes must wait, if they may take that part of the budget.
+  bool IsSpent(double part = 1) const { return Passes(part * budget_bytes_); }
 
  private:
   bool Passes(double bytes) const {

@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "log/state/backlog.h"
+#include "node/archive/recovery_points.h"
 
 namespace upwell {
 namespace {
@@ -309,17 +310,7 @@ Task<> Checkpointer::KeepRecoveryPoint(Lighten lighten) {
 
 Task<Status> Checkpointer::StoreRecoveryPoint() {
   const Version taken_at = log_.state().version;
-  LogState point = log_.machine().checkpoint();
-  for (const ShardId id : log_.AllShards()) {
-    ShardEntry& shard = point.shards[Raw(id)];
-    shard.root = log_.state().shard(id).root;
-    shard.revision = log_.state().shard(id).revision;
-    shard.archived_through = point.version;
-  }
-  point.lost = log_.state().lost;  // It explains the holes in those roots.
-  for (const auto& [key, piece] : log_.state().lost) {
-    if (key.version > point.version) point.lost.Erase(key);
-  }
+  const LogState point = PointOfCheckpoint(log_.machine());
   const auto uploads = archive_.BeginUploads(std::string(kRecoveryFolder));
   CatalogBase base = base_;
   if (point.level < Level::kRelease03 ||

@@ -113,6 +113,11 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
   co_return gathering->answer.value();
 }
 
+void Collectives::NoteUnderWay(WriteId id) {
+  const auto found = gatherings_.find(id);
+  if (found != gatherings_.end()) found->second->has_ranks_under_way = true;
+}
+
 bool Collectives::SupersedesAPart(const pb::Change& part, const LogState& state) const {
   const auto gathering = gatherings_.find(IdOf(part.share()));
   if (gathering == gatherings_.end()) return false;
@@ -139,6 +144,7 @@ void Collectives::Dismiss(WriteId id) {
   pb::CommitResponse response;
   response.set_ranks_arrived(gathering.parts.size());
   response.set_waiting_since(Raw(gathering.since));
+  response.set_ranks_under_way(gathering.has_ranks_under_way);
   response.set_message(fmt::format("{} of {} ranks have not sent their parts, such as rank {}",
                                    gathering.ranks - gathering.parts.size(), gathering.ranks,
                                    missing));

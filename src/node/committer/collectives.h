@@ -26,6 +26,8 @@ class Collectives {
   Task<Result<pb::CommitResponse>> Join(const pb::Change& part, const Account& account,
                                         Version position, MonotonicTime deadline,
                                         const Decide& decide);
+  // The ranks that wait now will hear that a missing one is coming.
+  void NoteUnderWay(WriteId id);
   // Sends the waiting ranks away, to ask again.
   void Dismiss(WriteId id);
   // A combiner that fails leaves its part behind. This tells whether `part` brings one of those
@@ -43,6 +45,7 @@ class Collectives {
     Future<Result<pb::CommitResponse>> answer;
     // Two processes came to a meeting as one rank. It commits with nobody, so all are refused.
     bool disputed = false;
+    bool has_ranks_under_way = false;
 
     bool complete() const { return parts.size() == ranks; }
   };

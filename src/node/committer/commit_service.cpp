@@ -8,6 +8,7 @@
 #include "grid/spec.h"
 #include "log/apply/edits.h"
 #include "log/state/encoding.h"
+#include "log/state/epochs.h"
 #include "log/state/prepared.h"
 #include "log/state/written_regions.h"
 #include "node/access/access_control.h"
@@ -34,7 +35,8 @@ constexpr int kAsksPerWindow = 4;
 pb::CommitResponse Verdict(pb::CommitResponse::Verdict verdict, const Status& why = {}) {
   pb::CommitResponse response;
   response.set_verdict(verdict);
-  response.set_code(Raw(why.code()));
+  response.set_past_quota(why.code() == Code::kQuotaExceeded);
+  response.set_code(Raw(response.past_quota() ? Code::kLimitExceeded : why.code()));
   response.set_message(why.message());
   return response;
 }
@@ -61,9 +63,13 @@ pb::CommitResponse TooLarge() {
                        kMaxChangeBytes / kKiB));
 }
 
-bool TooMuchIsUnarchived(const Unarchived& unarchived, const NodeOptions& options) {
-  return unarchived.size() >= options.limits.unarchived_commits ||
-         unarchived.memory_bytes() >= std::max(kLeastUnarchivedBytes, options.memory_bytes / 8);
+bool TooMuchIsUnarchived(const Unarchived& unarchived, const NodeOptions& options, double part) {
+  const auto reaches = [part](std::int64_t amount, std::int64_t limit) {
+    return static_cast<double>(amount) >= part * static_cast<double>(limit);
+  };
+  return reaches(unarchived.size(), options.limits.unarchived_commits) ||
+         reaches(unarchived.memory_bytes(),
+                 std::max(kLeastUnarchivedBytes, options.memory_bytes / 8));
 }
 
 bool MayOverwrite(const LogState& state, const pb::Change& change) {
@@ -79,6 +85,8 @@ bool MayOverwrite(const LogState& state, const pb::Change& change) {
 // Thousands of writes make a step, so they carry no more than the log needs to judge them.
 void Sign(const LogState& state, pb::Change& change, const Origin& from) {
   change.clear_author();
+  change.clear_follows_epochs();
+  change.clear_past_quota();
   change.clear_acks_checked_at();
   for (pb::Change& prepared : *change.mutable_prepared()) prepared.clear_acks_checked_at();
   if (from.account.grant != Version{}) change.mutable_author()->set_grant(Raw(from.account.grant));
@@ -86,6 +94,19 @@ void Sign(const LogState& state, pb::Change& change, const Origin& from) {
   change.mutable_author()->set_user(from.account.user);
   change.mutable_author()->set_address(from.address);
   change.mutable_author()->set_client(from.client);
+}
+
+// Only the log's word ends the doubt about an earlier try, and reaches every rank. It expires when
+// the change would have.
+pb::Change RefusalFor(const pb::Change& change, const Status& past_quota) {
+  pb::Change refusal;
+  SetId(IdOf(change), &refusal);
+  refusal.set_began(change.began());
+  refusal.set_asked_at(change.asked_at());
+  *refusal.mutable_author() = change.author();
+  refusal.set_give_up(true);
+  refusal.set_past_quota(past_quota.message());
+  return refusal;
 }
 
 Version LastUseOfTickets(const LogMachine& machine, const pb::Change& change) {
@@ -112,6 +133,23 @@ bool OnlyFrees(const pb::Change& change) {
          std::ranges::all_of(change.edits(), frees);
 }
 
+// A request that was cut by another layout fails for its receipts, or else in the log. A client of
+// 0.6.0 would only send it again.
+void ExplainEpochs(const LogState& state, const pb::Change& request, pb::CommitResponse& response) {
+  response.set_last_epoch(Raw(state.last_epoch));
+  if (response.verdict() != pb::CommitResponse::VERDICT_RESTAGE &&
+      response.verdict() != pb::CommitResponse::VERDICT_TURNED_AWAY)
+    return;
+  const Status same = CheckEpochs(*state.catalog, request);
+  if (same.ok()) return;
+  response.set_other_epoch(true);
+  response.set_verdict(request.follows_epochs() ? pb::CommitResponse::VERDICT_RESTAGE
+                                                : pb::CommitResponse::VERDICT_TURNED_AWAY);
+  response.set_code(Raw(Code::kInvalidArgument));
+  response.set_message(
+      fmt::format("{}, where only a client of 0.7.0 or later can write them", same.message()));
+}
+
 // On another thread: for a large grid on many shards, the search takes a good part of a second.
 Task<> PlaceNewArrays(Runtime& runtime, const LogState& state, pb::Change& change) {
   for (pb::Edit& edit : *change.mutable_edits()) {
@@ -122,9 +160,12 @@ Task<> PlaceNewArrays(Runtime& runtime, const LogState& state, pb::Change& chang
     const std::int64_t nodes = std::max<std::int64_t>(
         state.found.founders(),
         std::ranges::count(state.nodes, false, [](auto& n) { return n.second.draining; }));
+    const std::int64_t shards = state.ShardsInUse();
+    edit.mutable_create_array()->set_shard_count(state.HasGrown() ? shards : 0);
     const auto strides =
-        co_await runtime.Offload([spec = std::move(spec), shards = std::ssize(state.shards),
-                                  nodes] { return ChooseShardStrides(spec, shards, nodes); });
+        co_await runtime.Offload([spec = std::move(spec), shards, nodes, grown = state.HasGrown()] {
+          return grown ? ChooseRowStrides(spec, shards) : ChooseShardStrides(spec, shards, nodes);
+        });
     edit.mutable_create_array()->mutable_shard_strides()->Assign(strides.begin(), strides.end());
   }
 }
@@ -155,6 +196,20 @@ Answered<CommitMethod> CommitService::CommitForwarded(const pb::ForwardedCommit&
       from.requester, Serve(forwarded.change(), from, forwarded.vouched(), call.deadline));
 }
 
+Answered<RankUnderWayMethod> CommitService::NoteRank(const pb::RankUnderWayRequest& request,
+                                                     const Call& call) {
+  const MemberId committer = log_.state().committer;
+  if (log_.IsCommitter()) {
+    collectives_.NoteUnderWay(IdOf(request));
+  } else if (!request.passed_on() && log_.state().members.contains(committer)) {
+    pb::RankUnderWayRequest onwards = request;
+    onwards.set_passed_on(true);
+    UPWELL_CO_TRY(co_await caller_.Call<RankUnderWayMethod>(
+        log_.AddressOf(committer), onwards, std::min(call.deadline, Now() + kLongestGathering)));
+  }
+  co_return Answer<pb::RankUnderWayResponse>{};
+}
+
 Answered<CommitMethod> CommitService::Serve(const pb::Change& change, const Origin& from,
                                             bool vouched, MonotonicTime deadline) {
   const MonotonicTime began = Now();
@@ -163,6 +218,9 @@ Answered<CommitMethod> CommitService::Serve(const pb::Change& change, const Orig
       change.has_share() ? Gather(change, from, vouched, deadline) : Decide(change, from, vouched);
   auto response = co_await deciding;
   if (change.give_up()) collectives_.Dismiss(IdOf(change));
+  if (response.ok() && response->verdict() == pb::CommitResponse::VERDICT_COMMITTED)
+    epochs_.OnCommitted(change);
+  if (response.ok()) ExplainEpochs(log_.state(), change, *response);
   if (response.ok() && MayShowEarlierCommits(change, *response))
     UPWELL_CO_TRY(co_await bookmark_.AwaitEarlierCommits());
   co_await pacer_.Turn();
@@ -193,6 +251,10 @@ Task<Result<pb::CommitResponse>> CommitService::Gather(const pb::Change& part, c
   if (const Status covered =
           vouched || decided ? Status() : receipts_.Check(log_.state(), part, from.account);
       !covered.ok()) {
+    // This node may have been deposed, and so not know the members that gave them.
+    if (const Status passed = co_await barriers_.Pass(); !passed.ok())
+      co_return NotNow(passed.message());
+    if (!log_.IsCommitter()) co_return NotNow("the committer has changed");
     co_return Verdict(pb::CommitResponse::VERDICT_TURNED_AWAY, covered);
   }
   if (const Status kept = decided ? Status() : CheckStepsAreKept(*log_.state().catalog, part);
@@ -260,7 +322,11 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   change = request;
   Sign(log_.state(), change, from);
   if (change.give_up()) change.set_began(Raw(log_.state().version));
-  if (auto answer = co_await Screen(change, from, vouched)) co_return *std::move(answer);
+  QuotaKeeper::Charge charge;
+  if (auto answer = co_await Screen(change, from, vouched, charge)) {
+    charge.Cancel();
+    co_return *std::move(answer);
+  }
   // A repeat has not been screened, so it must not reach the log, which may forget its id
   // meanwhile.
   const std::optional<Outcome> decided = log_.machine().Decided(IdOf(change));
@@ -272,6 +338,7 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   if (!repeat) co_await PlaceNewArrays(runtime_, log_.state(), change);
   const Result<Outcome> outcome = repeat ? *decided : co_await appender_.Append(std::move(record));
   std::move(queued).Invoke();
+  if (outcome.ok() && !outcome->status.ok()) charge.Cancel();
   if (outcome.code() == Code::kOutdated) co_return NotNow(outcome.status().message());
   UPWELL_CO_TRY(outcome);
 
@@ -317,7 +384,8 @@ Task<Status> CommitService::AwaitFlushed(Version version) {
 
 // Even a refused change takes room in the log, so one that is sure to be refused is kept out.
 Task<std::optional<pb::CommitResponse>> CommitService::Screen(pb::Change& change,
-                                                              const Origin& from, bool vouched) {
+                                                              const Origin& from, bool vouched,
+                                                              QuotaKeeper::Charge& charge) {
   for (bool passed_barrier = false;; passed_barrier = true) {
     if (log_.machine().Decided(IdOf(change))) co_return std::nullopt;
     const bool too_old = log_.state().HasExpired(change);
@@ -332,6 +400,8 @@ Task<std::optional<pb::CommitResponse>> CommitService::Screen(pb::Change& change
     const Status passed = co_await barriers_.Pass();
     if (!passed.ok()) co_return NotNow(passed.message());
   }
+  if (const Status fits = co_await quotas_.Admit(change, charge); !fits.ok())
+    change = RefusalFor(change, fits);
   change.clear_receipts();
   CondenseAcks(change);
   PackPrepared(change);
@@ -391,9 +461,12 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool
 
 std::optional<pb::CommitResponse> CommitService::HoldBack(const pb::Change& change,
                                                           const Origin& from) {
+  const Rank rank = from.requester.rank;
+  if (WritesCells(change)) reserves_.NoteWriter(rank);
+  const double part = 1 - reserves_.PartLeftBy(rank);
   if (WritesCells(change) &&
-      (TooMuchIsUnarchived(log_.machine().unarchived(), options_) ||
-       !queue_.Admit(IdOf(change), !checkpointer_.backlog().IsSpent(), Now()))) {
+      (TooMuchIsUnarchived(log_.machine().unarchived(), options_, part) ||
+       !queues_.at(Raw(rank)).Admit(IdOf(change), !checkpointer_.backlog().IsSpent(part), Now()))) {
     checkpointer_.Want(log_.state().version);
     // Other writes start again if they grow too old, but tickets cannot.
     if (!change.prepared_ids().empty()) checkpointer_.HoldSince(Version{change.began()});

@@ -9,15 +9,19 @@
 #include "node/committer/bookmark_waits.h"
 #include "node/committer/checkpointer.h"
 #include "node/committer/collectives.h"
+#include "node/committer/epoch_keeper.h"
 #include "node/committer/log_shares.h"
+#include "node/committer/quota_keeper.h"
 #include "node/committer/writer_queue.h"
 #include "node/common/options.h"
 #include "node/common/pacer.h"
+#include "node/common/reserves.h"
 #include "node/replica/log_view.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "runtime/runtime.h"
 #include "wire/methods.h"
+#include "wire/room_methods.h"
 
 namespace upwell {
 
@@ -43,10 +47,12 @@ class CommitService {
   void OnBatch() {
     collectives_.DismissIf(
         [&](WriteId id) { return !log_.IsCommitter() || log_.machine().Decided(id); });
+    quotas_.OnBatch();
   }
 
   Answered<CommitMethod> Commit(const pb::Change& change, const Call& call);
   Answered<CommitMethod> CommitForwarded(const pb::ForwardedCommit& forwarded, const Call& call);
+  Answered<RankUnderWayMethod> NoteRank(const pb::RankUnderWayRequest& request, const Call& call);
 
  private:
   // `vouched` says that the receipts have been checked.
@@ -58,7 +64,7 @@ class CommitService {
                                           bool vouched);
   // Gives the answer if the change is not to be logged. Otherwise it has been charged for.
   Task<std::optional<pb::CommitResponse>> Screen(pb::Change& change, const Origin& from,
-                                                 bool vouched);
+                                                 bool vouched, QuotaKeeper::Charge& charge);
   Task<Status> AwaitFlushed(Version version);
   void CondenseAcks(pb::Change& change);
   Status Foresee(const pb::Change& change, const Origin& from, bool vouched);
@@ -77,7 +83,10 @@ class CommitService {
   Collectives collectives_;
   Histogram times_;
   WriteChecker checker_;
-  WriterQueue queue_;
+  QuotaKeeper quotas_{log_, options_, runtime_, checkpointer_};
+  Reserves reserves_{log_.state().users};
+  std::array<WriterQueue, kRanks> queues_;
+  EpochKeeper epochs_{log_, appender_};
   Receipts receipts_{options_.peer_token};
   LogShares shares_{options_.write_window + options_.checkpoint_interval};
 };

@@ -13,7 +13,10 @@ Answered<HeartbeatMethod> MemberService::Heartbeat(const pb::HeartbeatRequest& r
   answer.message.set_leading(log_.IsCommitter() && barriers_.ReachesLog());
   mover_.OnHeartbeat(request, answer.message);
   if (request.writers_wait()) writers_wait_until_ = Now() + kWritersWaitLasts;
+  if (request.writers_wait() && !request.only_low_wait())
+    above_low_wait_until_ = writers_wait_until_;
   answer.message.set_writers_wait(Now() < writers_wait_until_);
+  answer.message.set_only_low_wait(answer.message.writers_wait() && Now() >= above_low_wait_until_);
   answer.message.set_at_ease(mover_.at_ease() && election_.IsAtEase());
   checkpointer_.obstacles().Hear(request);
   answer.message.set_archive_is_full(checkpointer_.obstacles().ArchiveIsFull());

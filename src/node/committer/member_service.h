@@ -34,6 +34,7 @@ class MemberService {
   Checkpointer& checkpointer_;
   ArchiveUses archive_uses_{log_};
   MonotonicTime writers_wait_until_ = MonotonicTime::min();
+  MonotonicTime above_low_wait_until_ = MonotonicTime::min();
 };
 
 }  // namespace upwell

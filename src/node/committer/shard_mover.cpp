@@ -6,6 +6,7 @@
 #include "node/committer/old_leases.h"
 #include "placement/homes.h"
 #include "placement/moves.h"
+#include "placement/shard_count.h"
 
 namespace upwell {
 namespace {
@@ -151,6 +152,7 @@ std::vector<pb::Record> ShardMover::Plan() {
   if (std::optional<pb::Record> turned = PlanOwnersWithArchive()) {
     return {*std::move(turned)};
   }
+  if (auto count = turned_homes_ ? std::nullopt : PlanNewShardCount()) return {*std::move(count)};
   if (auto homes = turned_homes_ ? std::nullopt : PlanNewHomes(usable_)) {
     return {*std::move(homes)};
   }
@@ -246,6 +248,18 @@ std::vector<pb::Move> ShardMover::PaceJoins(std::vector<pb::Move> moves) {
     if (allowed > 0) next_joins_at_ = Now() + kJoinRoundPause;
   }
   return moves;
+}
+
+// Like homes, it counts the nodes that are down.
+std::optional<pb::Record> ShardMover::PlanNewShardCount() const {
+  const LogState& state = log_.state();
+  if (state.shards.front().home_owner == NodeId{}) return std::nullopt;
+  const auto nodes = static_cast<std::size_t>(std::ranges::count(
+      state.nodes, false, [](const auto& node) { return node.second.draining; }));
+  std::optional<pb::Record> record = PlanShardCount(state, nodes);
+  if (record && record->has_use_shards())
+    spdlog::info("new arrays will lie on {} shards, for {} nodes", record->use_shards(), nodes);
+  return record;
 }
 
 // Homes change when a node arrives, is drained or turns out to share its partner's machine or rack,

@@ -43,6 +43,7 @@ class ShardMover {
   // Leaves some joins for later, if there are very many unarchived commits.
   std::vector<pb::Move> PaceJoins(std::vector<pb::Move> moves);
   std::optional<pb::Record> PlanOwnersWithArchive();
+  std::optional<pb::Record> PlanNewShardCount() const;
   std::optional<pb::Record> PlanNewHomes(const std::set<NodeId>& usable) const;
 
   const LogView& log_;

@@ -46,6 +46,8 @@ struct NodeLimits {
   // Without it, the node stores no parity and mends no pack. Its reads still use the parity that
   // there is.
   ParityOptions parity;
+  // Without it, an index is counted only when someone asks, and the sums are not stored.
+  bool counts_ahead = true;
   // In each page of parts, and of links, in a manifest that this node writes.
   std::size_t manifest_page_bytes = 64 * kKiB;
   int manifest_page_links = 32;
@@ -59,6 +61,8 @@ struct NodeLimits {
   int nodes_per_notary = 4;
   // A step is copied into a second layout only once nobody has written it for this long.
   Duration layout_quiet = 1s;
+  // A moment of the standby stays whole for this many checkpoint intervals, for those who read it.
+  int standby_readable_intervals = 30;
 };
 
 }  // namespace upwell

@@ -64,6 +64,8 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
   recipe.lost_ = LostIn(log.state().lost, chunk);
   const Catalog& catalog = *log.state().catalog;
   const auto present = catalog.Find(chunk.array);
+  if (present && present->layout != recipe.layout_ && present->layout->ShardOf(chunk) != shard)
+    return Error(Code::kWrongNode, "chunk {} has gone to another shard", ToString(chunk));
   // What a chunk takes from a source is settled only once it can be read.
   const bool may_have_shrunk = present && present->reverted_at != Version{} && !present->source;
   if (present && !may_have_shrunk &&

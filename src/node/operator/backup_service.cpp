@@ -35,6 +35,7 @@ Answered<ReadObjectMethod> BackupService::Read(const pb::ReadObjectRequest& requ
   }
   const auto permit = co_await reading_.Acquire(request.size());
   UPWELL_CO_LET(data, co_await archive_.Get(request.name(), request.offset(), request.size()));
+  sent_bytes_ += std::ssize(data);
   Answer<pb::ReadObjectResponse> answer;
   answer.message.set_data(std::string(data.text()));
   co_return answer;

@@ -11,8 +11,8 @@ namespace upwell {
 
 class BackupService {
  public:
-  BackupService(GuardedArchive& archive, Collector& collector)
-      : archive_(archive), collector_(collector) {}
+  BackupService(GuardedArchive& archive, Collector& collector, Counters& counters)
+      : archive_(archive), collector_(collector), sent_bytes_(counters["backup_sent_bytes"]) {}
 
   Answered<ListObjectsMethod> List(const pb::ListObjectsRequest& request);
   Answered<ReadObjectMethod> Read(const pb::ReadObjectRequest& request);
@@ -23,6 +23,7 @@ class BackupService {
 
   GuardedArchive& archive_;
   Collector& collector_;
+  std::int64_t& sent_bytes_;
   Semaphore reading_{kMaxReadingBytes};
 };
 

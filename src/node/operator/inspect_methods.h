@@ -1,15 +1,12 @@
 // The calls that look into a node's tiers and fill them.
 #pragma once
 
-#include "base/time.h"
 #include "node/operator/inspect.pb.h"
 #include "wire/method.h"
 
 namespace upwell {
 
 inline constexpr int kMaxSurveyBins = 512;
-// A listing must not wait for all of a huge index.
-inline constexpr Duration kLongestSizing = 3s;
 
 using SurveyMethod =
     Method<40, pb::SurveyRequest, pb::SurveyResponse, Access::kRead, Channel::kControl>;

@@ -12,6 +12,7 @@
 #include "node/repair/loss_service.h"
 #include "node/replica/freshness.h"
 #include "node/replica/log_view.h"
+#include "node/standby/standby_keeper.h"
 #include "node/writeback/archiver.h"
 #include "node/writeback/collector.h"
 #include "node/writeback/scrubber.h"
@@ -32,7 +33,7 @@ class StatusService {
                 const GuardedArchive& archive, const ReadAdmission& admission, Usage& usage,
                 const LayoutAdvice& advice, const Appender& appender, const Notes& notes,
                 const Freshness& freshness, const Objections& objections, const Election& election,
-                const BookmarkWaits& bookmarks, LogStore& log_store,
+                const BookmarkWaits& bookmarks, const StandbyKeeper& standby, LogStore& log_store,
                 std::span<const LogMember> log_members)
       : log_(log),
         options_(options),
@@ -58,6 +59,7 @@ class StatusService {
         objections_(objections),
         election_(election),
         bookmarks_(bookmarks),
+        standby_(standby),
         log_store_(log_store),
         log_members_(log_members) {}
 
@@ -92,6 +94,7 @@ class StatusService {
   const Objections& objections_;
   const Election& election_;
   const BookmarkWaits& bookmarks_;
+  const StandbyKeeper& standby_;
   LogStore& log_store_;
   std::span<const LogMember> log_members_;
 };

@@ -45,7 +45,7 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
     out->set_pid(node.registration.pid());
     out->set_dir(node.registration.dir());
   }
-  for (const ShardEntry& shard : state.shards) {
+  for (const ShardEntry& shard : std::span(state.shards).first(state.ShardsEverUsed())) {
     pb::ClusterMap::Shard* out = map.add_shards();
     out->set_lacks_second_machine(state.LacksSecondMachine(shard));
     for (const Seat& seat : shard.write_set) {

@@ -13,7 +13,28 @@ namespace {
 constexpr std::size_t kMaxListedCatalogs = 64;
 constexpr Duration kLongestPauseInListing = 1min;
 
+// Whether `one` has an array or a group in that listing which `other` lacks, or has otherwise.
+bool ListsMore(const Catalog& one, const Catalog& other, const std::string& top,
+               std::optional<std::uint32_t> levels) {
+  bool found = false;
+  const auto look_at = [&](const std::string& name) {
+    if (found || !IsWithin(name, top)) return;
+    const auto depth = std::ranges::count(name.substr(top.size()), '/') + (top.empty() ? 1 : 0);
+    found = !levels || depth <= *levels;
+  };
+  one.arrays.ForEachNotIn(other.arrays,
+                          [&](ArrayId, const auto& entry) { look_at(entry->spec.name); });
+  one.groups.ForEachNotIn(other.groups,
+                          [&](const std::string& name, const auto&) { look_at(name); });
+  return found;
+}
+
 }  // namespace
+
+bool ListingsDiffer(const Catalog& one, const Catalog& other, const std::string& top,
+                    std::optional<std::uint32_t> levels) {
+  return ListsMore(one, other, top, levels) || ListsMore(other, one, top, levels);
+}
 
 std::optional<ListingPage> ListingJob::Run(std::int64_t max_bytes) const {
   ListingPage page;

@@ -36,6 +36,10 @@ struct ListingJob {
   std::optional<ListingPage> Run(std::int64_t max_bytes = INT64_MAX) const;
 };
 
+// Whether any array or group within `top` differs. Its cost goes by the edits between the two.
+bool ListingsDiffer(const Catalog& one, const Catalog& other, const std::string& top,
+                    std::optional<std::uint32_t> levels);
+
 // The catalogs whose listings have pages left, so that all pages show one version.
 class ListedCatalogs {
  public:

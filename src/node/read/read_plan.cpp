@@ -85,6 +85,7 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
     return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
   }
   plan.layout = array->layout;
+  plan.is_astray = Version{request.last_epoch()} != plan.layout->last_epoch();
   plan.masks = request.takes_masks();
   plan.packed = plan.masks && request.takes_packed();
   UPWELL_LET(selected, SelectCuts(*array, request.selections()));

@@ -25,6 +25,8 @@ struct ReadPlan {
   std::vector<Output> outputs = {};  // Empty if the cuts' cells are sent as they are.
   bool masks = false;                // Whether the client takes cuts in the masked form.
   bool packed = false;               // Or as excerpts of the packed one.
+  // The client knows other epochs, so it may have asked this node for any shard's chunks.
+  bool is_astray = false;
 };
 
 Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request);

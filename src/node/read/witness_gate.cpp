@@ -5,6 +5,7 @@
 #include "base/sabotage.h"
 #include "base/scope.h"
 #include "log/state/encoding.h"
+#include "node/read/listings.h"
 
 namespace upwell {
 namespace {
@@ -13,22 +14,6 @@ namespace {
 constexpr int kGatePatienceDivisor = 32;
 // A node that is cut off from the log hears of no pulse, however well the archive works.
 constexpr Duration kLongestGateHold = 1min;
-
-// Whether `one` has an array or a group in that listing which `other` lacks, or has otherwise.
-bool ListsMore(const Catalog& one, const Catalog& other, const std::string& top,
-               std::optional<std::uint32_t> levels) {
-  bool found = false;
-  const auto look_at = [&](const std::string& name) {
-    if (found || !IsWithin(name, top)) return;
-    const auto depth = std::ranges::count(name.substr(top.size()), '/') + (top.empty() ? 1 : 0);
-    found = !levels || depth <= *levels;
-  };
-  one.arrays.ForEachNotIn(other.arrays,
-                          [&](ArrayId, const auto& entry) { look_at(entry->spec.name); });
-  one.groups.ForEachNotIn(other.groups,
-                          [&](const std::string& name, const auto&) { look_at(name); });
-  return found;
-}
 
 }  // namespace
 
@@ -48,10 +33,20 @@ Version WitnessGate::ShownByListing(const pb::DescribeRequest& request,
       unwitnessed_.catalog_before_is_exact()) {
     const std::string& top = by_reference ? listing->name() : request.name();
     const auto levels = request.has_levels() ? std::optional(request.levels()) : std::nullopt;
-    if (!ListsMore(now, *before, top, levels) && !ListsMore(*before, now, top, levels)) return {};
+    if (!ListingsDiffer(now, *before, top, levels)) return {};
   }
   const ArrayId* id = by_reference ? nullptr : now.names.Get(request.name());
   return ShownByCatalog(id == nullptr ? ArrayId{} : *id);
+}
+
+// Any other verdict only makes its reader ask again.
+Version WitnessGate::ShownByVerdict(const pb::AwaitGroupResponse& response) const {
+  if (response.verdict() != pb::AwaitGroupResponse::VERDICT_PUBLISHED) return {};
+  pb::DescribeRequest request;
+  request.set_name(response.name());
+  pb::DescribeResponse listing;
+  listing.set_position(response.position());
+  return ShownByListing(request, &listing);
 }
 
 // What both catalogs lack may have been made and deleted between them.

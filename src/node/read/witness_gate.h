@@ -9,6 +9,7 @@
 #include "rpc/caller.h"
 #include "rpc/reply.h"
 #include "wire/change_methods.h"
+#include "wire/group_wait_method.h"
 #include "wire/history_methods.h"
 #include "wire/methods.h"
 #include "wire/peer_methods.h"
@@ -20,8 +21,9 @@ class WitnessGate {
  public:
   template <typename M>
   static constexpr bool kGuards =
-      kIsOneOf<M, ReadMethod, AwaitStepMethod, DescribeMethod, AwaitNameMethod, ListAttachedMethod,
-               ListSourceUsersMethod, HistoryMethod, LogPlaceMethod, WrittenMethod, UsersMethod>;
+      kIsOneOf<M, ReadMethod, AwaitStepMethod, AwaitGroupMethod, DescribeMethod, AwaitNameMethod,
+               ListAttachedMethod, ListSourceUsersMethod, HistoryMethod, LogPlaceMethod,
+               WrittenMethod, UsersMethod>;
 
   WitnessGate(const LogView& log, const NodeOptions& options, Caller& caller,
               Unwitnessed& unwitnessed, BookmarkWaits& bookmarks)
@@ -45,6 +47,8 @@ class WitnessGate {
       shown = ShownByListing(request, answer.ok() ? &answer->message : nullptr);
     } else if constexpr (std::is_same_v<M, AwaitStepMethod>) {
       shown = ShownByCatalog(ArrayId{request.array()});
+    } else if constexpr (std::is_same_v<M, AwaitGroupMethod>) {
+      shown = answer.ok() ? ShownByVerdict(answer->message) : Version{};
     } else if constexpr (kIsOneOf<M, AwaitNameMethod, ListAttachedMethod, ListSourceUsersMethod>) {
       shown = ShownByCatalog({});
     }
@@ -59,6 +63,7 @@ class WitnessGate {
   Version ShownByCatalog(ArrayId array) const;
   Version ShownByListing(const pb::DescribeRequest& request,
                          const pb::DescribeResponse* listing) const;
+  Version ShownByVerdict(const pb::AwaitGroupResponse& response) const;
   Version ShownByCells(const pb::ReadRequest& request, const pb::ReadResponse& response) const;
 
   Task<Status> Await(Version version);

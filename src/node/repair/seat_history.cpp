@@ -4,7 +4,7 @@ namespace upwell {
 
 void SeatHistory::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
-  const bool first = shards_.size() != log_.state().shards.size();
+  const bool first = shards_.empty();
   shards_.resize(log_.state().shards.size());
   if (first) known_from_ = log_.state().version;
   if (first) {

@@ -33,6 +33,8 @@ constexpr Duration kSyncMemory = 2s;
 constexpr Duration kNoteTimeout = 10s;
 // A disk that has failed or hung for this long counts as a machine that is down.
 constexpr Duration kStuckAfter = kNoteTimeout / 2;
+// So does one that hung when its node was expelled. Registering again must not bring the wait back.
+constexpr Duration kStillStuckAfter = 1s;
 
 struct StoredPlace {
   std::uint64_t checksum;
@@ -211,7 +213,10 @@ Task<> LogBookmark::Follow(Track& track) {
       place.node = Raw(self->second.node);
       place.member = Raw(self->first);
     }
-    track.trying_since = std::min(track.trying_since, Now());
+    if (track.trying_since == kNever) {
+      track.trying_since = Now();
+      track.trying_as = log_.self();
+    }
     // The journal reports a disk that fails.
     const bool failing = !(co_await (this->*track.save)(place)).ok();
     if (!failing) {
@@ -287,7 +292,10 @@ bool LogBookmark::IsApart(MemberId member, std::span<const MemberId> others,
   });
 }
 
-bool LogBookmark::IsStuck() const { return synced_.trying_since < Now() - kStuckAfter; }
+bool LogBookmark::IsStuck() const {
+  const bool was_expelled = synced_.trying_as != MemberId{} && synced_.trying_as != log_.self();
+  return synced_.trying_since < Now() - (was_expelled ? kStillStuckAfter : kStuckAfter);
+}
 
 bool LogBookmark::IsAwaited(MemberId member, const Backing* backing) const {
   return backing == nullptr || backing->is_awaited(log_.state().members.at(member).node);

@@ -1,5 +1,6 @@
 #include "node/write/dirty_chunks.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <google/protobuf/io/coded_stream.h>
 
 #include "base/check.h"
@@ -77,6 +78,8 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
     shard->second.archived_through = through;
     shard->second.unswept_from = ChunkKey{};
     if (sweeping_.size() == 0) sweeping_.Spawn(Sweep());
+  } else if (record.has_new_epochs()) {
+    ForgetUnwritten(record.new_epochs());
   } else if (record.has_move()) {
     const ShardId shard{record.move().shard()};
     Follow(shard, shards_.contains(shard) && !shards_[shard].seated);
@@ -87,6 +90,21 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
     }
     for (const ShardId shard : held) Follow(shard, false);
   }
+}
+
+// An image of fill would not be outdated by the writes to its chunk's new shard.
+void DirtyChunks::ForgetUnwritten(const pb::NewEpochs& record) {
+  absl::flat_hash_map<ArrayId, std::int64_t> first_steps;
+  for (const pb::NewEpochs::One& one : record.arrays()) {
+    const auto array = log_.state().catalog->Find(ArrayId{one.array()});
+    if (array && array->layout->last_epoch() == log_.state().version &&
+        !Sabotaged("cache-across-epochs"))
+      first_steps[array->id()] = array->layout->epochs.back().first_step;
+  }
+  memory_.DropIf([first_steps = std::move(first_steps)](const ChunkKey& chunk) {
+    const auto first = first_steps.find(chunk.array);
+    return first != first_steps.end() && chunk.step >= first->second;
+  });
 }
 
 void DirtyChunks::Add(const CommittedWrite& write) {
@@ -126,6 +144,7 @@ void DirtyChunks::AddPiece(ShardId id, Shard& shard, const ChunkKey& chunk,
                Raw(piece.version()));
   listed.push_back(piece);
   shard.bytes += bytes;
+  if (!piece.clears()) shard.by_array[chunk.array] += bytes;
   if (shard.seated && !piece.clears())
     pieces_.Require(piece.KeyIn(chunk), {id, piece.version(), bytes});
 }
@@ -212,7 +231,12 @@ void DirtyChunks::SweepSome(Shard& shard) {
       memory_.Drop(chunk);
     const auto kept =
         std::ranges::upper_bound(pieces, shard.archived_through, {}, &DirtyPiece::version);
-    for (auto piece = pieces.begin(); piece != kept; ++piece) shard.bytes -= piece->BytesIn(chunk);
+    for (auto piece = pieces.begin(); piece != kept; ++piece) {
+      const std::int64_t bytes = piece->BytesIn(chunk);
+      shard.bytes -= bytes;
+      if (!piece->clears() && (shard.by_array[chunk.array] -= bytes) == 0)
+        shard.by_array.erase(chunk.array);
+    }
     pieces.erase(pieces.begin(), kept);
     entry = pieces.empty() ? shard.table.erase(entry) : std::next(entry);
   }
@@ -277,6 +301,15 @@ std::span<const DirtyPiece> DirtyChunks::Between(ShardId shard, const ChunkKey& 
   if (entry == held->table.end()) return {};
   return {std::ranges::upper_bound(entry->second, after, {}, &DirtyPiece::version),
           std::ranges::upper_bound(entry->second, through, {}, &DirtyPiece::version)};
+}
+
+Task<Result<DirtyChunks::BytesOfArrays>> DirtyChunks::BytesByArray(ShardId shard) const {
+  for (;; co_await Sleep(kListingPause)) {
+    const auto held = shards_.find(shard);
+    if (held == shards_.end())
+      co_return Error(Code::kWrongNode, "this node does not hold shard {}", Raw(shard));
+    if (!unlisted_.contains(shard) && !held->second.unswept_from) co_return held->second.by_array;
+  }
 }
 
 std::int64_t DirtyChunks::BacklogBytes() const {

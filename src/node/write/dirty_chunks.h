@@ -80,6 +80,10 @@ class DirtyChunks {
   using Visit = std::function<void(const ChunkKey&, std::span<const DirtyPiece>)>;
   Task<Status> ForEachIn(ShardId shard, Visit visit) const;
 
+  // The size of the cells that the shard's root lacks when it returns. Fails as `ForEachIn`.
+  using BytesOfArrays = absl::btree_map<ArrayId, std::int64_t>;
+  Task<Result<BytesOfArrays>> BytesByArray(ShardId shard) const;
+
   // Of the shards that this node owns.
   std::int64_t BacklogBytes() const;
 
@@ -87,6 +91,7 @@ class DirtyChunks {
   struct Shard {
     absl::btree_map<ChunkKey, std::vector<DirtyPiece>> table;
     std::int64_t bytes = 0;
+    BytesOfArrays by_array = {};  // Without what is cleared.
     bool seated = false;
     Version listed_through{};  // By `ListSome`. Later commits are added as they come.
     // A root may cover millions of pieces. They vanish at once, and are freed a few at a time.
@@ -95,6 +100,7 @@ class DirtyChunks {
   };
 
   void Add(const CommittedWrite& write);
+  void ForgetUnwritten(const pb::NewEpochs& record);
   void AddPiece(ShardId id, Shard& shard, const ChunkKey& chunk, const DirtyPiece& piece) const;
   Task<> List();
   // Gives whether the shard still has commits to list.

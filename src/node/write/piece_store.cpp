@@ -319,7 +319,7 @@ Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes, std::int64_t 
          committed_pieces_ > max_committed_pieces_ ||
          std::ssize(held_) - committed_pieces_ > options_.limits.intents ||
          !co_await share_.MakeRoom(bytes)) {
-    last_full_ = Now();
+    std::ignore = NoteFull(CurrentRequester().rank);
     if (log_.machine().Decided(id)) co_return NoRoom();
     if (Now() >= deadline) {
       co_return IsRoomComing() || WithheldBytes() > 0 ? Status(Code::kTimedOut, NoRoom().message())
@@ -352,8 +352,9 @@ std::int64_t PieceStore::WithheldBytes() {
   return static_cast<std::int64_t>(withheld_bytes);
 }
 
-Status PieceStore::NoteFull() {
+Status PieceStore::NoteFull(Rank rank) {
   last_full_ = Now();
+  if (rank != Rank::kLow) last_full_above_low_ = Now();
   return NoRoom();
 }
 
@@ -603,6 +604,10 @@ bool PieceStore::WantsCheckpoint() const {
 
 Status PieceStore::Backpressure() const {
   return last_full_ && Now() - *last_full_ < options_.upkeep_period ? NoRoom() : Status();
+}
+
+bool PieceStore::HoldsBackAboveLow() const {
+  return last_full_above_low_ && Now() - *last_full_above_low_ < options_.upkeep_period;
 }
 
 // Keeps the piece that is there, if there is a sound one.

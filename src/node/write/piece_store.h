@@ -89,8 +89,10 @@ class PieceStore {
   bool WantsCheckpoint() const;
   // Why a writer has lately had to wait for room, if one has.
   Status Backpressure() const;
+  // Whether such a writer had more than low priority.
+  bool HoldsBackAboveLow() const;
   // Notes that a writer has found no room, and gives the reason.
-  Status NoteFull();
+  Status NoteFull(Rank rank);
   // Write-back frees room in bursts. While writers wait, this much is still held back from them, so
   // that they go on evenly.
   std::int64_t WithheldBytes();
@@ -177,6 +179,7 @@ class PieceStore {
   std::int64_t committed_bytes_ = 0;
   std::int64_t intent_bytes_ = 0;
   std::optional<MonotonicTime> last_full_;
+  std::optional<MonotonicTime> last_full_above_low_;
   std::optional<std::pair<MonotonicTime, Version>> full_since_;  // Of intents, while it is cramped.
   struct {
     MonotonicTime at = Now();

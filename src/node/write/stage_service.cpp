@@ -9,6 +9,7 @@
 #include "log/state/prepared.h"
 #include "node/access/access_control.h"
 #include "node/common/selections.h"
+#include "node/write/arrival_order.h"
 #include "node/write/message_cells.h"
 
 namespace upwell {
@@ -87,14 +88,16 @@ Task<Status> StageService::Copy(Named& named, Version began) {
 // and no waits form a circle.
 Task<Semaphore::Permit> StageService::Admit(std::uint16_t method, const std::string& head,
                                             std::int64_t bytes) {
-  if (method == ForwardedStageMethod::kId) return memory_.Reserve(MemoryUse::kPeers, bytes);
+  if (method == ForwardedStageMethod::kId)
+    return InArrivalOrder(memory_.Reserve(MemoryUse::kPeers, bytes));
   pb::StageRequest request;
   std::ignore = request.ParseFromString(head);
   bytes += std::clamp<std::int64_t>(request.plain_bytes(), 0, kMaxMessageCellBytes);
   std::int64_t count = 0;
   for (const auto& part : request.pieces()) count += part.selection().ordinals_size();
   if (count > kFewPieces) bytes += std::min(count, kMaxChunksPerMessage) * kStagingBytesPerPiece;
-  return grants_.Admit(NameOfMessage(request), memory_.Reserve(MemoryUse::kInbound, bytes));
+  return grants_.Admit(NameOfMessage(request),
+                       InArrivalOrder(memory_.Reserve(MemoryUse::kInbound, bytes)));
 }
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& call,
@@ -124,6 +127,12 @@ Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& reque
     named = PiecesNamedBy(request, from.account);
   }
   UPWELL_CO_TRY(named);
+  // A combiner that waited would hold memory, so its writers are to queue for themselves.
+  if (trusted && request.copy_began() == 0) {
+    if (const Status left = room_.CheckReserves(named->bytes, std::ssize(named->pieces));
+        !left.ok())
+      co_return Status(Code::kLimitExceeded, left.message());
+  }
   std::vector<std::int64_t> sizes;
   if (request.copy_began() == 0) {
     for (const PeerPieces::Wanted& piece : named->pieces) sizes.push_back(piece.size_bytes);
@@ -139,11 +148,15 @@ Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& reque
                                                    const Origin& from, Named named) {
   if (MemberId{request.member()} != log_.self())
     co_return Error(Code::kWrongNode, "this node has rejoined");
-  const std::int64_t most_bytes = pieces_.most_bytes_per_write();
+  const bool copies = request.copy_began() != 0;
+  // What a stand-in copies was let in before, when more nodes shared it.
+  const std::int64_t most_bytes =
+      copies ? pieces_.most_bytes_per_write() : room_.most_bytes_per_write();
   if (std::max(request.total_bytes(), named.bytes) > most_bytes) {
     co_return Error(Code::kLimitExceeded,
-                    "the write puts {} bytes on node {}, whose disk takes {} at once; split it",
-                    request.total_bytes(), options_.address, most_bytes);
+                    "the write puts {} bytes on node {}, whose disk takes {} at once{}; split it",
+                    request.total_bytes(), options_.address, most_bytes,
+                    most_bytes < pieces_.most_bytes_per_write() ? " at low priority" : "");
   }
   if (request.total_pieces() > room_.most_pieces_per_write()) {
     co_return Error(
@@ -151,7 +164,6 @@ Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& reque
         "the write puts {} chunks on node {}, whose `memory` takes {} at once; split it",
         request.total_pieces(), options_.address, room_.most_pieces_per_write());
   }
-  const bool copies = request.copy_began() != 0;
   HeldParts& held = room_.held_parts();
   const auto entered = room_.Enter(request, named.bytes, std::ssize(named.pieces));
   if (!entered.ok()) held.NoteRefused(from, request.prepared());

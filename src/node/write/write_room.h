@@ -1,8 +1,10 @@
 // Keeps large writes from filling a disk with parts that wait for each other.
 #pragma once
 
+#include <array>
 #include <map>
 
+#include "node/common/reserves.h"
 #include "node/replica/appender.h"
 #include "node/write/held_parts.h"
 #include "node/write/piece_store.h"
@@ -16,6 +18,7 @@ namespace upwell {
 // client lets go of the other members, and then waits at each in the order of their ids, so no
 // two writes wait for each other. The last of the journal is left to small writes. A write of
 // many small pieces takes as large a part of the room as it does of the memory that tracks them.
+// Writers of lower ranks leave the `Reserves` free, and wait while a higher rank does.
 //
 // While room is short, the write of a client that has fallen silent is given up in the log. Room
 // decides only who waits: no promise rests on it.
@@ -27,7 +30,11 @@ class WriteRoom {
   // for a small write. Fails with kNoSpace if the write must give way.
   Result<std::shared_ptr<void>> Enter(const pb::StageRequest& request, std::int64_t bytes,
                                       std::int64_t count);
+  // Fails with kNoSpace if a small write would take what its rank must leave.
+  Status CheckReserves(std::int64_t bytes, std::int64_t count);
 
+  // All of these go by the rank of the task's requester.
+  std::int64_t most_bytes_per_write();
   std::int64_t most_pieces_per_write() const { return pieces_.capacity_count() / 4 * 3; }
 
   // What a large write must leave free even with its room, which does not count padding.
@@ -47,6 +54,18 @@ class WriteRoom {
     Scope queueing;
   };
 
+  // The room of one rank's large writes.
+  struct Lane {
+    Semaphore room{1};
+    Semaphore::Permit never_empty = room.TryAcquire(1).value();  // Or it would grant too much.
+  };
+
+  Semaphore& RoomOfRequester();
+  std::int64_t BytesLeftBy(Rank rank);
+  // Whether it leaves the reserves even with a write that could not fit beside them.
+  bool IsConfined(Rank rank);
+  void Expect(std::int64_t bytes);
+  Status NoteFull();
   std::int64_t RoomFor(std::int64_t bytes, std::int64_t count) const;
   std::shared_ptr<Write> Add(WriteId id, bool prepared);
   Task<> Queue(Write& write, std::int64_t bytes);
@@ -58,9 +77,9 @@ class WriteRoom {
   Appender& appender_;
   PieceStore& pieces_;
   std::int64_t& given_up_;
-  Semaphore room_{1};
-  Semaphore::Permit never_empty_;  // An empty semaphore would grant more than there is.
-  double bloat_ = 1;               // The journal's bytes for each byte of cells.
+  Reserves reserves_{log_.state().users};
+  std::array<Lane, kRanks> lanes_;
+  double bloat_ = 1;  // The journal's bytes for each byte of cells.
   std::int64_t free_bytes_ = 0;
   std::uint64_t gains_ = 0;  // How often room has come free.
   std::map<WriteId, std::shared_ptr<Write>> writes_;

@@ -21,6 +21,9 @@ constexpr int kBilledRestIntervals = 16;
 void Collector::OnRecord(const AppliedRecord& applied) {
   if (applied.record.has_change() || !applied.outcome.status.ok()) return;
   points_.OnRecord(applied.record);
+  // The recovery point lacks the shards that were added since, so they had no root then.
+  while (!recoverable_roots_.empty() && recoverable_roots_.size() < log_.state().shards.size())
+    recoverable_roots_.push_back({static_cast<ShardId>(recoverable_roots_.size()), {}, ""});
   if (applied.record.has_recoverable()) {
     recoverable_roots_.clear();
     freed_by_point_ = log_.machine().checkpoint().last_freed;
@@ -34,6 +37,12 @@ void Collector::OnRecord(const AppliedRecord& applied) {
 
 void Collector::Spare(std::uint64_t backup, Version revision, MonotonicTime expiry) {
   spared_[backup] = {revision, expiry};
+}
+
+Collector::Delay Collector::DelayFor(const ShardRoot& root, MonotonicTime until) {
+  Delay delay = std::make_shared<const Delayed>(Delayed{root.revision, until});
+  delays_[root.shard] = delay;
+  return delay;
 }
 
 Version Collector::SparedBefore() {
@@ -183,6 +192,11 @@ Task<> Collector::Run() {
       const Version recoverable = log_.state().recoverable;
       const Freeing freeing =
           co_await roots_.room().IsShort() ? Freeing::kAll : Freeing::kWorthwhile;
+      if (const Delay delay = delays_[shard].lock(); delay && delay->revision < root.revision &&
+                                                     Now() < delay->until &&
+                                                     freeing != Freeing::kAll) {
+        continue;
+      }
       const Result<Collection> done = co_await Collect(root, {}, freeing);
       if (!done.ok()) continue;
       last.has_garbage = spared != Version{};

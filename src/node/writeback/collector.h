@@ -28,6 +28,15 @@ class Collector {
   // backup asked for earlier.
   void Spare(std::uint64_t backup, Version revision, MonotonicTime expiry);
 
+  // While it is kept, and until then, the shard is collected by no later root than this. An archive
+  // that is short of room does not wait.
+  struct Delayed {
+    Version revision{};
+    MonotonicTime until;
+  };
+  using Delay = std::shared_ptr<const Delayed>;
+  Delay DelayFor(const ShardRoot& root, MonotonicTime until);
+
   // Zero unless a backup is under way.
   Version SparedBefore();
 
@@ -71,6 +80,7 @@ class Collector {
   std::vector<ShardRoot> recoverable_roots_;  // By shard. Empty if they are not known.
   Version freed_by_point_{};                  // The recovery point's `last_freed`.
   std::map<std::uint64_t, Spared> spared_;
+  std::map<ShardId, Delay::weak_type> delays_;
   std::map<ShardId, Status> troubles_;
   Signal checkpoint_or_move_;
 };

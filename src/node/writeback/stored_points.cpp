@@ -40,7 +40,8 @@ Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
   for (const Unlogged& point : unlogged) {
     if (is_outdated(point)) continue;
     for (auto& [newest, of_points] : needed.shards)
-      of_points.push_back(point.roots[Raw(newest.shard)]);
+      of_points.push_back(Raw(newest.shard) < point.roots.size() ? point.roots[Raw(newest.shard)]
+                                                                 : ShardRoot{newest.shard, {}, ""});
     if (point.until != kLatest) needed.lightened_through = needed.recoverable;
   }
   std::erase_if(read_, [&](const auto& point) { return !listed->all().contains(point.first); });

@@ -1,7 +1,5 @@
 #include "tiers/archive/archive_index.h"
 
-#include <absl/container/btree_map.h>
-
 #include "tiers/archive/pack_reader.h"
 
 namespace upwell {
@@ -32,14 +30,19 @@ std::int64_t BytesListed(std::span<const ObjectEntry> entries) {
   return bytes;
 }
 
-struct Need {
-  std::int64_t size_bytes = 0;  // The least that the object has.
-  bool is_pack = false;
-  ObjectId twin = {};  // Of an object of pages. It has the same ones.
-};
-using Needs = absl::btree_map<ObjectId, Need>;
+Task<Result<Needs>> UnmetNeeds(PageStore& pages, ShardRoot root) {
+  UPWELL_CO_LET(needed, co_await NeededObjects(pages, root));
+  UPWELL_CO_LET(present, co_await pages.archive().List(ShardFolder(root.shard)));
+  for (const ObjectEntry& entry : present) {
+    const std::optional<ObjectId> object = ParseObjectName(root.shard, entry.name);
+    const auto need = object ? needed.find(*object) : needed.end();
+    if (need != needed.end() && entry.size_bytes >= need->second.size_bytes) needed.erase(need);
+  }
+  co_return std::move(needed);
+}
 
-// The tree of packs stands for the images, so their leaves, nearly all of the index, stay unread.
+}  // namespace
+
 Task<Result<Needs>> NeededObjects(PageStore& pages, ShardRoot root) {
   if (root.pointer.empty()) co_return Needs();
   UPWELL_CO_LET(tops, DecodePointer(root.pointer));
@@ -73,19 +76,6 @@ Task<Result<Needs>> NeededObjects(PageStore& pages, ShardRoot root) {
       }));
   co_return needed;
 }
-
-Task<Result<Needs>> UnmetNeeds(PageStore& pages, ShardRoot root) {
-  UPWELL_CO_LET(needed, co_await NeededObjects(pages, root));
-  UPWELL_CO_LET(present, co_await pages.archive().List(ShardFolder(root.shard)));
-  for (const ObjectEntry& entry : present) {
-    const std::optional<ObjectId> object = ParseObjectName(root.shard, entry.name);
-    const auto need = object ? needed.find(*object) : needed.end();
-    if (need != needed.end() && entry.size_bytes >= need->second.size_bytes) needed.erase(need);
-  }
-  co_return std::move(needed);
-}
-
-}  // namespace
 
 ArchiveIndex::ArchiveIndex(Runtime& runtime, Archive& archive, std::int64_t cache_bytes,
                            Counters& counters, std::size_t page_rows)

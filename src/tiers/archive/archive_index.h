@@ -1,6 +1,8 @@
 // Finds a shard's images in the archive, through a paged index that lives there too.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <functional>
 #include <string>
 #include <vector>
@@ -37,6 +39,16 @@ struct IndexScrub {
   TreeScrub<ChunkKey> images;
   TreeScrub<ObjectId> packs;
 };
+
+struct Need {
+  std::int64_t size_bytes = 0;  // The least that the object has.
+  bool is_pack = false;
+  ObjectId twin = {};  // Of an object of pages. It has the same ones.
+};
+using Needs = absl::btree_map<ObjectId, Need>;
+
+// The tree of packs stands for the images, so their leaves, nearly all of the index, stay unread.
+Task<Result<Needs>> NeededObjects(PageStore& pages, ShardRoot root);
 
 using WantedObjects = std::map<ObjectId, bool>;  // Whether each is a pack.
 

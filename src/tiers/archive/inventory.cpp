@@ -4,7 +4,7 @@
 
 namespace upwell {
 
-Task<Result<Inventory>> TakeInventory(PageStore& pages, ShardRoot root) {
+Task<Result<Inventory>> TakeInventory(PageStore& pages, ShardRoot root, Version since) {
   UPWELL_CO_LET(tops, DecodePointer(root.pointer));
   Inventory inventory;
   const auto add = [&](const BlockPlace& place, std::uint64_t seal, BlockPlace twin = {}) {
@@ -18,7 +18,7 @@ Task<Result<Inventory>> TakeInventory(PageStore& pages, ShardRoot root) {
   };
   const auto follow = [&](const auto& link) {
     add_page(link.page);
-    return true;
+    return link.page.place.object.revision >= since;
   };
   add_page(tops.images);
   add_page(tops.packs);

@@ -17,7 +17,8 @@ struct SealedBlock {
 using Inventory = std::map<ObjectId, std::vector<SealedBlock>>;
 
 // Reads the whole index, and no image. Fails with kDataLoss if both copies of a page are lost.
-Task<Result<Inventory>> TakeInventory(PageStore& pages, ShardRoot root);
+// It passes over the pages that were uploaded for revisions before `since`.
+Task<Result<Inventory>> TakeInventory(PageStore& pages, ShardRoot root, Version since = {});
 
 // Whether `object` holds all of `blocks`, undamaged. Pure and thread-safe.
 bool HoldsBlocks(const Bytes& object, std::span<const SealedBlock> blocks);

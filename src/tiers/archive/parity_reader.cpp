@@ -55,7 +55,7 @@ Task<Result<Bytes>> ReadRange(Archive& archive, std::string name, std::int64_t o
     const std::int64_t start = static_cast<std::int64_t>(i) * kRangeRequestBytes;
     UPWELL_CO_LET(part, co_await RequestRange(archive, name, offset + start,
                                               std::min(kRangeRequestBytes, size_bytes - start)));
-    std::ranges::copy(part.span(), whole.mutable_data() + start);
+    std::copy_n(part.data(), part.size(), whole.mutable_data() + start);
     co_return Status();
   };
   UPWELL_CO_TRY(

@@ -111,6 +111,12 @@ std::int64_t FrameHeadBytes(std::size_t piece_count, bool compressed) {
   return static_cast<std::int64_t>(sizeof(Header) + (piece_count * each));
 }
 
+Bytes AllocateAsInFrame(std::size_t size) {
+  if (size < std::size_t{kLeastUncopiedBytes}) return Bytes::Allocate(size);
+  const auto lead = static_cast<std::size_t>(FrameHeadBytes(1));
+  return Bytes::AllocateAligned(lead + size).Slice(lead, size);
+}
+
 std::uint64_t PieceChecksum(const PieceKey& key, const Bytes& cells) {
   return Checksum(cells.span(),
                   Checksum(BytesOf(key.chunk), Checksum(BytesOf(key.write), key.part)));

@@ -23,6 +23,10 @@ struct FramePlace {
 // pieces were `compressed`, and its end is left unwritten.
 std::int64_t FrameHeadBytes(std::size_t piece_count, bool compressed = false);
 
+// A buffer for a message's cells. If they are one large piece, and that has a frame to itself, it
+// is written from there.
+Bytes AllocateAsInFrame(std::size_t size);
+
 std::uint64_t PieceChecksum(const PieceKey& key, const Bytes& cells);
 
 // A frame is this head, then each piece's cells. All of the segment before `synced_bytes` must be

@@ -10,9 +10,9 @@ constexpr DurationRange kRestartDelay{10ms, 2s};
 
 }  // namespace
 
-Machine::Machine(World& world, std::size_t place)
+Machine::Machine(World& world, std::size_t place, std::string_view site)
     : index(place),
-      host(fmt::format("n{}", place + 1)),
+      host(fmt::format("{}{}", site, place + 1)),
       address(host + ":7000"),
       dir("/" + host),
       disk(world) {}
@@ -39,7 +39,7 @@ Cluster::~Cluster() {
 }
 
 Machine& Cluster::AddMachine() {
-  Machine& machine = machines.emplace_back(world_, machines.size());
+  Machine& machine = machines.emplace_back(world_, machines.size(), settings_.site);
   machine.shared_name = settings_.node.machine;
   const std::size_t place = settings_.nodes_in_pairs ? (machine.index + 1) / 2 : machine.index;
   if (settings_.nodes_in_pairs) machine.shared_name = fmt::format("m{}", place);
@@ -128,8 +128,12 @@ void Cluster::Start(Machine& machine) {
 Task<> Cluster::Supervise(Machine& machine, NodeOptions options) {
   Process& process = *machine.process;
   Trace("starts");
-  const Result<NodeExit> exit = co_await RunNode({process, machine.disk, archive, sources, log},
-                                                 std::move(options), machine.stop);
+  NodeWorld world{process, machine.disk, archive, sources, log};
+  world.open_place = [this](const std::string& place) -> Result<std::shared_ptr<Archive>> {
+    if (!places.contains(place)) return Error(Code::kNotFound, "there is no {}", place);
+    return std::shared_ptr<Archive>(std::shared_ptr<void>(), places.at(place));
+  };
+  const Result<NodeExit> exit = co_await RunNode(world, std::move(options), machine.stop);
   machine.last_exit = exit.status();
   machine.drained = exit.ok() && *exit == NodeExit::kDrained;
   Trace("exits{} {}", machine.drained ? ", drained" : "", exit.status().message());

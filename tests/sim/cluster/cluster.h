@@ -20,11 +20,12 @@ struct ClusterSettings {
   double clock_drift = 0;  // Each clock's rate is within this of the world's.
   // After the first, which is never drained, each two nodes say that they share a machine.
   bool nodes_in_pairs = false;
-  int racks = 0;  // The machines are dealt out to this many.
+  int racks = 0;           // The machines are dealt out to this many.
+  std::string site = "n";  // How the machines' names begin.
 };
 
 struct Machine {
-  Machine(World& world, std::size_t place);
+  Machine(World& world, std::size_t place, std::string_view site = "n");
 
   bool running() const { return process != nullptr && process->alive(); }
 
@@ -73,6 +74,7 @@ class Cluster {
 
   SimLogStore log;
   SimArchive archive;
+  std::map<std::string, Archive*> places;  // What else the nodes can reach.
   SimSources& sources;
   std::deque<Machine> machines;
   Signal log_grew;

@@ -23,6 +23,7 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
       {"client pause", &Nemesis::PauseClient},
       {"add-node", &Nemesis::AddNode, Severity::kMild},
       {"drain", &Nemesis::Drain, Severity::kMild},
+      {"other shards in use", &Nemesis::ChangeShards, Severity::kMild},
       {"rebalance", &Nemesis::Rebalance, Severity::kMild},
       {"rebalance --copies", &Nemesis::ChangeCopies, Severity::kMild},
       {"failures together", &Nemesis::FailTogether, Severity::kMild},
@@ -69,6 +70,9 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
   if (node.copies == 3)
     faults_.insert(faults_.end(), 1 + faults_.size() / 2,
                    {"failures together", &Nemesis::FailTogether});
+  if (dice_.Chance(0.25))
+    faults_.insert(faults_.end(), 1 + faults_.size() / 3,
+                   {"other shards in use", &Nemesis::ChangeShards});
   if (setup.disaster == Disaster::kRestore) faults_.push_back({"backup", &Nemesis::BackUp});
   if (reckless()) {
     testbed.witness.data_may_seem_lost = true;

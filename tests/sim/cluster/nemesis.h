@@ -55,6 +55,7 @@ class Nemesis {
   Task<> PauseClient(Machine& victim);
   Task<> AddNode(Machine& victim);
   Task<> Drain(Machine& victim);
+  Task<> ChangeShards(Machine& victim);
   Task<> Rebalance(Machine& victim);
   Task<> Flush(Machine& victim);
   Task<> BackUp(Machine& victim);

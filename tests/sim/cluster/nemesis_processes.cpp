@@ -2,6 +2,7 @@
 #include "client/catalog/admin.h"
 #include "client/catalog/losses.h"
 #include "sim/cluster/nemesis.h"
+#include "wire/peer_methods.h"
 
 namespace upwell::sim {
 namespace {
@@ -121,6 +122,32 @@ Task<> Nemesis::Drain(Machine& victim) {
   // Clients know only the founders' addresses, so one of those stays.
   if (victim.index == 0 || Staying() <= FewestMachines()) co_return;
   co_await testbed_.Drain(victim);
+}
+
+// As if the nodes had doubled or halved, which a run has neither the time nor the machines for.
+Task<> Nemesis::ChangeShards(Machine& /*victim*/) {
+  constexpr std::size_t kMostShards = 16;
+  Client& client = testbed_.client;
+  const auto propose = [&client](pb::Record record) -> Task<> {
+    std::ignore = co_await client.RefreshMap();
+    const auto map = client.view().map();
+    if (map->committer() == nullptr || map->WriteSet(ShardId{}).empty()) co_return;
+    pb::ProposeRequest request;
+    *request.add_records() = std::move(record);
+    std::ignore = co_await client.caller().Call<ProposeMethod>(map->committer()->address(), request,
+                                                               Now() + 1s);
+    std::ignore = co_await client.RefreshMap();
+  };
+  std::size_t shards = client.view().map()->shard_count();
+  pb::Record record;
+  if (2 * shards <= kMostShards && dice_.Chance(0.5)) {
+    record.set_add_shards(shards *= 2);
+    co_await propose(record);
+    co_await Sleep(mild() ? 1s : FaultLength() / 4);
+  }
+  record.set_use_shards(shards >> dice_.Below(2));
+  workload_.Burst();
+  co_await propose(record);
 }
 
 Task<> Nemesis::Rebalance(Machine& /*victim*/) { return testbed_.Rebalance(); }

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <array>
+#include <cmath>
 #include <ranges>
 
 #include "client/catalog/admin.h"
@@ -23,6 +24,7 @@ struct PlainStep {
   bool is_withdrawn = false;
   bool is_superseded = false;
   bool is_dropped = false;
+  bool is_gap = false;  // Nobody has written it.
 };
 
 class Rerunner {
@@ -32,7 +34,8 @@ class Rerunner {
         dice_(testbed.world.dice()),
         client_(client),
         name_(std::move(name)),
-        window_(dice_.Between(1, 4)) {}
+        window_(dice_.Between(1, 4)),
+        has_interval_(dice_.Chance(0.3)) {}
 
   Task<Status> Run(int moves, const std::function<Task<>()>& flush) {
     UPWELL_CO_LET(renews, co_await HasLevel(client_, Level::kRelease07));
@@ -41,8 +44,8 @@ class Rerunner {
       const ArraySpec spec{.name = name_ + variable,
                            .shape = {0, kStepWidth},
                            .dtype = "S1",
-                           .dims = {"time", "x"},
                            .chunks = {dice_.Between(1, 3), dice_.Between(2, 4)},
+                           .dims = {"time", "x"},
                            .fill_value = "."};
       const Transaction create{.edits = {edit::CreateArray{spec}}};
       UPWELL_CO_TRY(co_await Commit(client_, create));
@@ -73,7 +76,7 @@ class Rerunner {
     Trace("{}: restarts at step {}, keeping cells: {}", name_, next_, keeps);
     for (PlainStep& step : steps_ | std::views::drop(next_)) {
       step.is_withdrawn = true;
-      step.is_superseded = !keeps;
+      step.is_superseded = !keeps && !step.is_gap;
     }
     co_return co_await Unpublish(keeps);
   }
@@ -115,25 +118,49 @@ class Rerunner {
     co_return Status();
   }
 
-  Result<std::int64_t> Place(std::int64_t time) const {
-    StepTable table{.length = std::ssize(steps_), .next = next_};
+  StepTable TableFor(std::int64_t time) const {
+    StepTable table{
+        .length = std::ssize(steps_), .next = next_, .interval = has_interval_ ? 1.0L : 0};
     LabelColumn& times = table.columns.emplace_back(LabelColumn{.holds_dates = true});
     times.given.emplace_back(static_cast<long double>(time));
     for (std::int64_t step = 0; step < table.length; ++step) {
       times.stored.emplace_back(static_cast<long double>(steps_[step].time));
       if (steps_[step].is_withdrawn) table.withdrawn.Add(step, step + 1);
+      if (steps_[step].is_gap && !steps_[step].is_withdrawn) table.gaps.Add(step, step + 1);
     }
-    return PlaceSteps(table, {.order_matters = true, .starts_forwards = true});
+    return table;
+  }
+
+  Result<std::int64_t> Place(std::int64_t time) {
+    const PlaceRequest request{.order_matters = true, .starts_forwards = true};
+    UPWELL_LET(gap, LabelsOfGap(TableFor(time), request));
+    for (const StepLabel& label : gap) {
+      steps_.push_back({.time = std::llround(std::get<long double>(label)), .is_gap = true});
+      next_ = std::ssize(steps_);
+    }
+    return PlaceSteps(TableFor(time), request);
+  }
+
+  // With an interval, step `i` always has the time `i + 1`.
+  std::int64_t NextTime(std::int64_t newest) {
+    if (has_interval_ && next_ == 0) return 1;
+    for (const PlainStep& step : steps_) {
+      if (!step.is_gap || step.is_withdrawn || step.is_dropped || !dice_.Chance(0.5)) continue;
+      ++witness_.outcomes["gaps filled"];
+      return step.time;
+    }
+    return newest + dice_.Between(1, 4);
   }
 
   // Writes a part of each variable's step, and publishes it, at once or afterwards.
   Task<Status> Append() {
     const std::int64_t newest = next_ > 0 ? steps_[next_ - 1].time : 0;
-    const std::int64_t time = newest + dice_.Between(1, 4);
+    const std::int64_t time = NextTime(newest);
     const Result<std::int64_t> place = Place(time);
     Expect(place.ok(), fmt::format("time {} has no place after {}", time, newest));
     UPWELL_CO_TRY(place);
     const std::int64_t at = *place;
+    Expect(!has_interval_ || at + 1 == time, fmt::format("time {} took step {}", time, at));
     if (at == std::ssize(steps_)) steps_.emplace_back();
     PlainStep& step = steps_[at];
     if (step.is_dropped) ++witness_.outcomes["freed steps written again"];
@@ -216,6 +243,7 @@ class Rerunner {
   Client& client_;
   const std::string name_;
   const std::int64_t window_;
+  const bool has_interval_;
   std::vector<std::shared_ptr<Reader>> readers_;
   std::vector<PlainStep> steps_;
   std::int64_t next_ = 0;  // No later step is published.

@@ -130,8 +130,11 @@ Setup ChooseSetup(Dice& dice) {
   setup.cluster.nodes_in_pairs = dice.Chance(0.2);
   if (!setup.cluster.nodes_in_pairs && dice.Chance(0.15)) node.machine = "one";
   if (dice.Chance(0.5)) ShrinkLimits(node.limits, dice);
-  if (setup.severity == Severity::kHarsh && dice.Chance(0.2)) {
-    setup.disaster = dice.OneOf({Disaster::kLostLog, Disaster::kOldLog, Disaster::kRestore});
+  if (setup.severity == Severity::kHarsh && dice.Chance(0.25)) {
+    setup.disaster = dice.OneOf(
+        {Disaster::kLostLog, Disaster::kOldLog, Disaster::kRestore, Disaster::kTakeOver});
+    if (setup.disaster == Disaster::kTakeOver)
+      node.limits.standby_readable_intervals = dice.OneOf({0, 0, 3});
     setup.fault_time /= 2;
   }
   // These runs cost many times as much.

@@ -27,9 +27,10 @@ enum class Scale : std::uint8_t {
 // What befalls the whole cluster halfway through a run.
 enum class Disaster : std::uint8_t {
   kNone,
-  kLostLog,  // It is recovered from the archive.
-  kOldLog,   // An earlier copy takes its place. Then the newer one returns, or it is recovered.
-  kRestore,  // The log and the archive are lost, and a backup is restored, once or twice.
+  kLostLog,   // It is recovered from the archive.
+  kOldLog,    // An earlier copy takes its place. Then the newer one returns, or it is recovered.
+  kRestore,   // The log and the archive are lost, and a backup is restored, once or twice.
+  kTakeOver,  // A second site takes over from the standby, and may hand back in the same way.
 };
 
 struct Setup {

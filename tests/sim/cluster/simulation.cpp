@@ -74,11 +74,34 @@ bool SurviveRestores(Testbed& testbed, const Setup& setup) {
   return true;
 }
 
+bool SurviveTakeOvers(Testbed& testbed, const Setup& setup) {
+  World& world = testbed.world;
+  for (auto take_overs = world.dice().Between(1, 2); take_overs > 0; --take_overs) {
+    if (!world.Run(testbed.Demand("name a standby", testbed.NameStandby())) ||
+        !world.Run(testbed.Demand("flush to the standby", testbed.AwaitStandby()))) {
+      return false;
+    }
+    {
+      Scope upsetting;
+      upsetting.Spawn(testbed.UpsetStandby());
+      Torment(testbed, setup);
+    }
+    if (world.dice().Chance(0.3) &&
+        !(world.Run(testbed.DemandWhole()) &&
+          world.Run(testbed.Demand("flush to the standby", testbed.AwaitStandby())))) {
+      return false;
+    }
+    if (!world.Run(testbed.TakeOver())) return false;
+  }
+  return true;
+}
+
 bool SurviveDisaster(Testbed& testbed, const Setup& setup) {
   World& world = testbed.world;
   world.Run(testbed.OpenArrays());
   world.Run(testbed.Flush());
   if (setup.disaster == Disaster::kRestore) return SurviveRestores(testbed, setup);
+  if (setup.disaster == Disaster::kTakeOver) return SurviveTakeOvers(testbed, setup);
   SimLogStore::Contents old_log;
   world.After(world.dice().Between({0s, setup.fault_time / 2}),
               [&] { old_log = testbed.cluster.log.Copy(); });

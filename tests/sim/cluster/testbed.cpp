@@ -13,6 +13,7 @@
 #include "log/records/records.pb.h"
 #include "recovery/backup.h"
 #include "recovery/recovery.h"
+#include "sim/cluster/rationer.h"
 
 namespace upwell::sim {
 namespace {
@@ -50,6 +51,7 @@ Testbed::Testbed(World& simulated, ClusterSettings settings)
       cluster(world, sources, std::move(settings)),
       client(world.runtime(), std::make_shared<ClusterView>(cluster.seeds())) {
   backup_.is_backup = true;
+  cluster.places = {{"/backup", &backup_}, {"/standby", &standby_}};
   cluster.on_durable = [this](const Machine& machine, std::span<const std::byte> synced) {
     const bool in_pairs = cluster.settings().nodes_in_pairs;
     witness.copies.Scan(in_pairs ? (machine.index + 1) / 2 : machine.index, synced);
@@ -307,6 +309,10 @@ Task<> Testbed::Settle() {
   if (!co_await Demand("open the arrays", OpenArrays())) co_return;
   if (!co_await DemandEverything("once whole")) co_return;
 
+  if (witness.may_have_quotas) {
+    co_await SleepUntil(calm);
+    if (!co_await Demand("end the quotas", EndQuotas(*this, last_news_))) co_return;
+  }
   // One cell, so that it hides little. The first step is never dropped.
   ArrayModel& array = witness.arrays.front();
   Box corner;
@@ -317,6 +323,7 @@ Task<> Testbed::Settle() {
   co_await SleepUntil(calm);
   if (!co_await Demand("flush", Flush())) co_return;
   if (!co_await Demand("stay whole", AwaitWhole())) co_return;
+  if (!co_await Demand("count the room", AwaitRightUsage(*this, last_news_))) co_return;
   if (world.dice().Chance(0.5)) {
     const Status evicted = co_await Evict(client, true);
     if (!evicted.ok()) co_return witness.Report("cannot evict", evicted.message());
@@ -337,7 +344,8 @@ Task<> Testbed::Settle() {
 Task<Status> Testbed::BackUp() {
   if (restored_point_) co_return Status();  // The backup belongs to the earlier life.
   const std::int64_t flushed = flushed_through_;
-  const Result<Backup> made = co_await upwell::BackUp(client, backup_);
+  const BackupOptions options{.place = world.dice().Chance(0.5) ? "/backup" : "/elsewhere"};
+  const Result<Backup> made = co_await upwell::BackUp(client, backup_, options);
   ++witness.outcomes[fmt::format("backup: {}", CodeName(made.code()))];
   if (made.code() == Code::kDataLoss && !witness.data_may_seem_lost) {
     witness.Report("cannot back up", made.status().message());
@@ -385,6 +393,10 @@ Task<bool> Testbed::Recover(OperationId point) {
                    recovery.ok() ? ToString(*recovery) : recovery.status().message());
     co_return false;
   }
+  co_return co_await ReadRecovered(point);
+}
+
+Task<bool> Testbed::ReadRecovered(OperationId point) {
   if (!co_await DemandWhole()) co_return false;
   for (ArrayModel& array : witness.arrays) {
     Result<Handle> handle = co_await witness.Open(client, array);

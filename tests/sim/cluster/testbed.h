@@ -35,6 +35,9 @@ class Testbed {
   Task<> AwaitWhole();
   Task<> OpenArrays();
 
+  // Reports it if the work does not end in time.
+  Task<bool> Demand(const char* what, Task<> work);
+
   // Call when the faults are over. Starts the nodes and finishes the drains. Like all that give a
   // bool here, it gives whether the run can go on.
   Task<bool> DemandWhole();
@@ -57,6 +60,15 @@ class Testbed {
   // The same from the backup, which replaces the archive. A second restore must equal the first.
   Task<bool> RestoreBackup();
 
+  // In testbed_standby.cpp. These two ask again until they are done.
+  Task<> NameStandby();
+  Task<> AwaitStandby();  // Flushes first.
+  // Until it is cancelled, it upsets the standby, and notes what that is known to have.
+  Task<> UpsetStandby();
+  // Another site takes over while this one runs on for a while, and then has its machines. The
+  // arrays must be as they all were at one moment. The old archive becomes the standby.
+  Task<bool> TakeOver();
+
   World& world;
   Tracing tracing;
   SimSources sources;
@@ -74,8 +86,8 @@ class Testbed {
   void CountCappedSlices(const std::string& batch);
   Task<> Administer(pb::AdminRequest request);
   bool IsWhole(const ClusterStatus& status);
-  Task<bool> Demand(const char* what, Task<> work);
   Task<bool> Recover(OperationId point);
+  Task<bool> ReadRecovered(OperationId point);
   Task<> RemoveEverything();
   Task<Status> ReadSteps(Handle handle);
   Task<Status> ReadEverything();
@@ -96,6 +108,8 @@ class Testbed {
   std::int64_t flushed_through_ = 0;  // On the history's clock.
   SimArchive backup_{world};
   std::int64_t backed_up_through_ = 0;
+  SimArchive standby_{world};
+  std::int64_t standby_through_ = 0;
   std::optional<OperationId> restored_point_;  // The moment just after the last restore.
   // What a recovery cannot restore is kept for the operator, on the disks and in the archive.
   bool lost_log_ = false;

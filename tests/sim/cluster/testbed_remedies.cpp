@@ -151,9 +151,9 @@ Task<> Testbed::VouchForLogIfNoNodeStarts() {
   Scope opening;
   opening.Spawn(OpenArrays());
   if (co_await opening.Join(Now() + 1min)) co_return;
-  if (last_news_.find("this node is waiting to start") == std::string::npos) co_return;
+  if (tracing.doubted_batch != cluster.log.last_batch()) co_return;
   Trace("starts the nodes with trust_log_through");
-  cluster.node_options().trust_log_through = UINT64_MAX;
+  cluster.node_options().trust_log_through = cluster.log.last_batch();
   for (Machine& machine : cluster.machines) cluster.Kill(machine, 0s);
 }
 

@@ -42,6 +42,13 @@ std::string DescribeRecord(const pb::Record& record) {
       return fmt::format("homes of {}: {}, {} and {}; copies {}", record.homes().shards(),
                          record.homes().owners(), record.homes().seconds(), record.homes().thirds(),
                          record.homes().copies());
+    case pb::Record::kAddShards:
+      return fmt::format("add shards up to {}", record.add_shards());
+    case pb::Record::kUseShards:
+      return fmt::format("use {} shards", record.use_shards());
+    case pb::Record::kNewEpochs:
+      return fmt::format("epochs on {} shards for {} arrays", record.new_epochs().shard_count(),
+                         record.new_epochs().arrays_size());
     case pb::Record::kDrain:
       return fmt::format("drain node {}, done {}", record.drain().node(), record.drain().done());
     case pb::Record::kQuarantine:
@@ -87,6 +94,22 @@ class Printer final : public spdlog::sinks::base_sink<spdlog::details::null_mute
   const World& world_;
 };
 
+// Reads the nodes' warnings, as an operator would.
+class DoubtFinder final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit DoubtFinder(std::optional<std::uint64_t>& batch) : batch_(batch) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& line) override {
+    const std::string text(line.payload.begin(), line.payload.end());
+    if (text.starts_with("waiting to start") && text.find("trust_log_through = ") != text.npos)
+      batch_ = std::stoull(text.substr(text.rfind(' ')));
+  }
+  void flush_() override {}
+
+  std::optional<std::uint64_t>& batch_;
+};
+
 // Holds nothing back.
 bool TraceMessage(const SimNetwork::Delivery& delivery) {
   const Envelope envelope = *DecodeEnvelope(std::string(delivery.head));
@@ -101,10 +124,11 @@ bool TraceMessage(const SimNetwork::Delivery& delivery) {
 Tracing::Tracing(World& world) : previous_(spdlog::default_logger()) {
   const char* level = std::getenv("UPWELL_SIM_TRACE");
   if (level != nullptr && level == std::string("2")) world.network().hold = TraceMessage;
-  auto logger = std::make_shared<spdlog::logger>("simulation", std::make_shared<Printer>(world));
+  auto logger =
+      std::make_shared<spdlog::logger>("simulation", std::make_shared<DoubtFinder>(doubted_batch));
+  if (level != nullptr) logger->sinks().push_back(std::make_shared<Printer>(world));
   logger->flush_on(spdlog::level::debug);
-  logger->set_level(std::getenv("UPWELL_SIM_TRACE") != nullptr ? spdlog::level::debug
-                                                               : spdlog::level::off);
+  logger->set_level(level != nullptr ? spdlog::level::debug : spdlog::level::warn);
   spdlog::set_default_logger(std::move(logger));
 }
 

@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <optional>
 #include <string>
 
 #include "sim/runtime/world.h"
@@ -17,6 +18,9 @@ class Tracing {
   Tracing(const Tracing&) = delete;
   Tracing& operator=(const Tracing&) = delete;
   ~Tracing();
+
+  // The newest batch that a node which waits to start has asked the operator to vouch for.
+  std::optional<std::uint64_t> doubted_batch;
 
  private:
   std::shared_ptr<spdlog::logger> previous_;

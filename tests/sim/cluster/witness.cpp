@@ -313,6 +313,9 @@ void Witness::JudgeWrite(OperationId id, const std::vector<Target>& targets, con
     case Code::kShapeChanged:
       allowed = write.label.starts_with("append");
       break;
+    case Code::kQuotaExceeded:
+      allowed = may_have_quotas;
+      break;
     default:  // The smallest disks cannot take the largest writes.
       allowed = status.code() == Code::kUnavailable || status.code() == Code::kLimitExceeded;
   }

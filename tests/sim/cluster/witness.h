@@ -94,6 +94,7 @@ class Witness {
   // If set, every operation must get its answer this soon, except those of the watchers.
   std::optional<LongestWaits> longest_waits;
   bool data_may_seem_lost = false;
+  bool may_have_quotas = false;
   bool projects_reads = false;  // Whether some reads go as reductions or gathers.
   DurableCopies copies;
   Signal acknowledged;  // After each write and drop that succeeds, in one of `arrays`.

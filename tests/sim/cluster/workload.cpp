@@ -9,6 +9,7 @@
 #include "client/cluster/metadata.h"
 #include "client/read/layout_read.h"
 #include "client/write/write.h"
+#include "sim/cluster/rationer.h"
 #include "sim/cluster/rerunner.h"
 #include "sim/cluster/undoer.h"
 
@@ -46,8 +47,8 @@ Workload::Workload(Testbed& testbed, Severity severity)
   actions_.insert(actions_.end(), dice_.OneOf({6, 20, 40}), &Workload::Write);
   actions_.insert(actions_.end(), dice_.OneOf({6, 20, 40}), &Workload::Read);
   for (const Action rare :
-       {&Workload::Sweep, &Workload::Poll, &Workload::Hammer, &Workload::Append, &Workload::Follow,
-        &Workload::Drop, &Workload::UseSnapshot, &Workload::UseLastingSnapshot,
+       {&Workload::Sweep, &Workload::Poll, &Workload::Revisit, &Workload::Hammer, &Workload::Append,
+        &Workload::Follow, &Workload::Drop, &Workload::UseSnapshot, &Workload::UseLastingSnapshot,
         &Workload::UseScratchArray, &Workload::Undo}) {
     actions_.insert(actions_.end(), dice_.OneOf({0, 1, 3}), rare);
   }
@@ -67,6 +68,7 @@ Workload::Workload(Testbed& testbed, Severity severity)
   processes_.resize(dice_.Between(2, 4));
   for (std::size_t i = 0; i < processes_.size(); ++i) Restart(i);
   tasks_.Spawn(KeepBursting());
+  if (severity != Severity::kReckless) tasks_.Spawn(Ration(testbed));
 }
 
 Workload::~Workload() {
@@ -223,6 +225,18 @@ Task<> Workload::Poll(Session& session) {
     if (reads % 3 == 0)
       range.start += left * left % 7 % std::max<std::int64_t>(range.count(), 1) * range.step;
     if (!(co_await witness_.Read(session.client, handle, {part})).ok()) break;
+    co_await Sleep(dice_.Between({0s, pace}));
+  }
+}
+
+// A few boxes in no order, so that they or their chunks are kept while others write.
+Task<> Workload::Revisit(Session& session) {
+  const Handle& handle = dice_.Pick(session.handles);
+  std::vector<Box> boxes(dice_.Between(2, 6));
+  for (Box& box : boxes) box = RandomBox(*handle.array);
+  const Duration pace = dice_.OneOf<Duration>({1ms, 30ms, 300ms});
+  for (auto left = dice_.Between(8, 24); left > 0; --left) {
+    if (!(co_await witness_.Read(session.client, handle, {dice_.Pick(boxes)})).ok()) break;
     co_await Sleep(dice_.Between({0s, pace}));
   }
 }

@@ -44,6 +44,7 @@ class Workload {
   Task<> Read(Session& session);
   Task<> Sweep(Session& session);
   Task<> Poll(Session& session);
+  Task<> Revisit(Session& session);
   Task<> Hammer(Session& session);
   Task<> Append(Session& session);
   Task<> Follow(Session& session);

@@ -70,7 +70,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     }
     for (const auto& [key, content] : contents) {
       const std::uint64_t checksum = Checksum(content);
-      UPWELL_CHECK(is_backup || name.find(kProbeMark) != name.npos ||
+      UPWELL_CHECK(is_backup || name.find(kProbeMark) != name.npos || name.starts_with("counts/") ||
                        checksums_.try_emplace(key, checksum).first->second == checksum,
                    "{} was given two contents", name);
     }
@@ -124,6 +124,18 @@ Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
       entries.push_back({entry.name, entry.size_bytes, number});
     if (page->size() <= page_entries && !strays) co_return entries;
   }
+}
+
+Task<Result<std::vector<std::string>>> SimArchive::ListFolders(std::string folder) {
+  return Call([this, folder]() -> Result<std::vector<std::string>> {
+    ++billed_calls;
+    std::set<std::string> folders;
+    for (const auto& [name, object] : shown()) {
+      const std::size_t end = name.find('/', folder.size());
+      if (name.starts_with(folder) && end != name.npos) folders.insert(name.substr(0, end + 1));
+    }
+    return std::vector(folders.begin(), folders.end());
+  });
 }
 
 Task<Status> SimArchive::Remove(std::string name) {

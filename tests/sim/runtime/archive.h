@@ -32,6 +32,7 @@ class SimArchive final : public Archive, public Service {
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
+  Task<Result<std::vector<std::string>>> ListFolders(std::string folder) override;
   Task<Status> Remove(std::string name) override;
   Task<Status> Copy(std::string from, std::string to) override;
 

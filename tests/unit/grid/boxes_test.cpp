@@ -143,6 +143,42 @@ TEST(Cuts, VisitEachChunkOfAShardOnce) {
   }
 }
 
+TEST(Cuts, FindTheShardsOfEveryEpoch) {
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    SCOPED_TRACE(seed);
+    Draw draw(seed);
+    Layout layout = draw.AnyLayout();
+    layout.shard_strides.fill(1);
+    layout.shard_count = 3;
+    const Layout first = layout;
+    for (std::int64_t step = 0; layout.epochs.size() < 3;) {
+      Epoch& epoch = layout.epochs.emplace_back(step += draw.Between(0, 3));
+      epoch.since = Version{layout.epochs.size()};
+      epoch.shard_count = draw.Between(1, 7);
+      epoch.shard_offset = draw.Between(0, epoch.shard_count - 1);
+      for (auto& stride : epoch.shard_strides) stride = draw.Between(0, epoch.shard_count - 1);
+    }
+    const Box box = draw.AnyBox();
+    const Cuts cuts(layout, box);
+    std::multiset<std::pair<ShardId, ChunkKey>> expected;
+    std::set<ShardId> touched;
+    for (std::int64_t i = 0; i < cuts.size(); ++i) {
+      const ChunkKey chunk = cuts.ChunkAt(i);
+      touched.insert(expected.emplace(layout.ShardOf(chunk), chunk)->first);
+      if (layout.EpochOf(box) == Version{}) ASSERT_EQ(layout.ShardOf(chunk), first.ShardOf(chunk));
+    }
+    std::multiset<std::pair<ShardId, ChunkKey>> visited;
+    for (std::uint32_t shard = 0; shard < 8; ++shard) {
+      cuts.ForEachIn(ShardId{shard},
+                     [&](const ChunkKey& chunk) { visited.emplace(ShardId{shard}, chunk); });
+    }
+    ASSERT_EQ(visited, expected);
+    std::vector<ShardId> shards;
+    cuts.AppendShards(shards);
+    ASSERT_EQ(std::set(shards.begin(), shards.end()), touched);
+  }
+}
+
 TEST(Cuts, LeapOverTheChunksOfOtherShards) {
   constexpr std::int64_t kShards = 65'536;
   const Layout layout{.rank = 1, .chunk_shape = {1}, .shard_strides = {1}, .shard_count = kShards};

@@ -78,6 +78,9 @@ class ArchiveContract : public Contract<Implementation> {
     }
     EXPECT_THAT(this->Do(archive().List("f/")),
                 ElementsAre(FieldsAre("f/10", 4, 0), FieldsAre("f/2", 3, 0)));
+    this->Do(archive().Put("f/deeper-too/a/5", {}));
+    EXPECT_THAT(this->Do(archive().ListFolders("f/")), ElementsAre("f/deeper-too/", "f/deeper/"));
+    EXPECT_THAT(this->Do(archive().ListFolders("nowhere/")), ElementsAre());
     for (const char* name : {"f/2", "f/2", "nowhere/2"}) {
       this->Do(archive().Remove(name));
       EXPECT_EQ(this->Await(archive().Get(name, 0, 1)).code(), Code::kNotFound);

@@ -120,5 +120,24 @@ TEST(Placing, TimesStayDistinctAndInOrderAndEveryLaterOneHasAPlace) {
   }
 }
 
+TEST(Placing, AnIntervalLeavesAGapThatOnlyItsOwnTimeTakes) {
+  StepTable table{.length = 1, .next = 1, .interval = 6};
+  table.columns.push_back({.holds_dates = true, .stored = {0.0L}, .given = {18.0L}});
+  EXPECT_FALSE(PlaceSteps(table, {}).ok());
+  EXPECT_EQ(*LabelsOfGap(table, {}), (std::vector<StepLabel>{6.0L, 12.0L}));
+  EXPECT_EQ(LabelsOfGap(table, {.step = 3})->size(), 2U);
+  EXPECT_TRUE(LabelsOfGap(table, {.step = 2})->empty());
+
+  table.columns[0].stored = {0.0L, 6.0L, 12.0L, 18.0L};
+  table.next = table.length = 4;
+  table.gaps = RangeSet(1, 3);
+  for (const auto& [time, step] : {std::pair(12.0L, 2), {24.0L, 4}, {9.0L, -1}, {27.0L, -1}}) {
+    table.columns[0].given = {time};
+    EXPECT_TRUE(LabelsOfGap(table, {})->empty());
+    const Result<std::int64_t> place = PlaceSteps(table, {.repeat_labels = true});
+    EXPECT_EQ(place.ok() ? *place : -1, step) << time;
+  }
+}
+
 }  // namespace
 }  // namespace upwell

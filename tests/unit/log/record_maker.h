@@ -173,6 +173,7 @@ class RecordMaker {
     if (Below(20) == 0) kind = pb::Edit::kTake;
     if (Below(20) == 0) kind = pb::Edit::kClearCells;
     if (Below(20) == 0) kind = pb::Edit::kNoteServed;
+    if (Below(40) == 0) kind = pb::Edit::kSetQuota;
     if (Below(12) == 0) kind = pb::Edit::kDeclare;
     if (Below(8) == 0) kind = pb::Edit::kHistory;
     switch (static_cast<pb::Edit::KindCase>(kind)) {
@@ -262,6 +263,9 @@ class RecordMaker {
         return edit.mutable_add_user()->set_name(Name());
       case pb::Edit::kRevokeUser:
         return edit.set_revoke_user(Name());
+      case pb::Edit::kSetQuota:
+        if (Below(3) != 0) edit.mutable_set_quota()->set_bytes(Mostly(Below(9)));
+        return edit.mutable_set_quota()->set_name(Name());
       case pb::Edit::kResumeUser:
         return edit.set_resume_user(Name());
       case pb::Edit::kExpectShape:
@@ -313,6 +317,24 @@ class RecordMaker {
     return TestLog::Move(Mostly(shard), member, pb::ROLE_JOINING);
   }
 
+  pb::Record Growth() {
+    pb::Record record;
+    if (Below(8) == 0) {
+      record.set_add_shards(Below(2 * kShards));
+    } else if (Below(2) == 0) {
+      record.set_use_shards(Shard());
+    } else {
+      record.mutable_new_epochs()->set_shard_count(Mostly(state_.ShardsInUse()));
+      for (const auto& [id, array] : state_.catalog->arrays) {
+        pb::NewEpochs::One& one = *record.mutable_new_epochs()->add_arrays();
+        one.set_array(Mostly(Raw(id)));
+        for (int dim = 0; dim < array->layout->rank; ++dim)
+          one.add_shard_strides(Mostly(Below(state_.ShardsInUse())));
+      }
+    }
+    return record;
+  }
+
   pb::Record Upkeep() {
     pb::Record record;
     switch (static_cast<pb::Record::KindCase>(Below(3 * pb::Record::kRecoverable))) {
@@ -355,6 +377,13 @@ class RecordMaker {
           record.set_lease_length(Position());
           break;
         }
+        if (Below(8) == 0) {
+          record.mutable_standby()->set_place(std::string(Below(2), '/'));
+          record.mutable_standby()->set_since(Below(2) * state_.standby.since());
+          record.mutable_standby()->set_through(Position());
+          break;
+        }
+        if (Below(4) == 0) return Growth();
         if (state_.closed || Below(8) == 0) {
           record.set_closed(!state_.closed);
           break;

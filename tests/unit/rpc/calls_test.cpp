@@ -1,5 +1,6 @@
 // Callers and servers on the simulated network.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
@@ -288,6 +289,24 @@ TEST_F(Calls, ASilentConnectionIsReplaced) {
     world.RunFor(100ms);
   }
   EXPECT_EQ(heard.back(), "beat");
+}
+
+// As after a cut, when TCP has resent the caller's packets, but waits long to resend the server's.
+// This is a known issue, so its last check is expected to fail.
+TEST_F(Calls, AnIdleConnectionWhoseAnswersAreHeldBackIsReplaced) {
+  EXPECT_TRUE(Call<Echo>(caller, "").ok());
+  world.network().hold = [](const auto& message) { return message.head.starts_with("cut"); };
+  EXPECT_FALSE(Call<Echo>(caller, "cut").ok());
+  world.RunFor(10s);
+
+  world.network().conditions.delay_chance = 1;
+  world.network().conditions.delay = {60s, 60s};
+  world.network().hold = nullptr;
+  world.network().Reconsider();
+  world.RunFor(100ms);
+  world.network().conditions.delay_chance = 0;
+  const bool answered = Call<Echo>(caller, "").ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
 }
 
 TEST_F(Calls, TellsAloneKeepTheirConnection) {

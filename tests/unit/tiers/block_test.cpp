@@ -91,6 +91,19 @@ TEST(Block, AnImageIsPackedUnlessItsCellsRepeatOrAreNoise) {
   }
 }
 
+TEST(Block, APlainImageIsCopiedOnlyIfItsBufferMayBeBorrowed) {
+  const std::uint64_t seal = ImageSeal({}, Version{1});
+  for (const std::int64_t size : {2 * kMiB, 17 * kMiB}) {
+    const Layout layout = PackedRow(size / 4);
+    const Bytes cells = Noise(1, size);
+    const Bytes block = EncodeImage(layout, {}, Version{1}, cells);
+    const Bytes decoded = DecodeImage(layout, block, seal)->bytes();
+    EXPECT_TRUE(decoded.text() == cells.text());
+    EXPECT_EQ(decoded.data() == block.data() + kTombstoneBytes, size > 2 * kMiB);
+    EXPECT_EQ(DecodeImage(layout, block, seal + 1).code(), Code::kDataLoss);
+  }
+}
+
 TEST(Block, APackedImageOfFillHasNone) {
   for (const std::uint32_t value : {0, 1}) {
     const Bytes cells = RowOf([&](auto) { return value; });

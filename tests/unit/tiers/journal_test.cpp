@@ -32,8 +32,9 @@ class JournalRig {
     for (const std::int64_t size : sizes) {
       pieces.push_back({KeyOf(next_), Version{next_}, CellsOf(next_, size)});
       Piece& piece = pieces.back();
-      const std::size_t stored = CompressInPlace(Writable(piece.cells), Bytes::Allocate(size));
-      piece.cells = piece.cells.Slice(0, stored);
+      const Bytes room = Bytes::Allocate(size);
+      if (const std::size_t stored = CompressPiece(piece.cells.span(), room.mutable_data()))
+        piece.cells = room.Slice(0, stored);
       if (SizeOf(piece.cells) < size) piece.plain_bytes = size;
       ++next_;
     }
@@ -88,7 +89,8 @@ class JournalRig {
 
  private:
   Bytes CellsOf(std::uint64_t number, std::int64_t size) const {
-    const Bytes cells = Noise(number, size);
+    const Bytes cells = AllocateAsInFrame(size);
+    std::ranges::copy(Noise(number, size).span(), cells.mutable_data());
     if (land && number % 2 == 0) std::fill_n(cells.mutable_data(), size / 2, std::byte{0});
     return cells;
   }
@@ -258,6 +260,19 @@ TEST(Journal, TakesTheLargestPieceOnASmallDisk) {
   EXPECT_EQ(rig.Restart(), 0U);
   EXPECT_EQ(rig.kept.size(), 3U);
   rig.ExpectAllReadable();
+}
+
+TEST(Journal, KeepsLargePiecesAmongSmallOnesThroughPowerCuts) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    JournalRig rig(seed, kGiB);
+    for (const std::int64_t size : {10 * kKiB, 4 * kMiB + 1, kMiB, 10 * kKiB, 5 * kMiB})
+      rig.appends.Spawn(rig.Append({size}));
+    while (rig.kept.size() < std::min<std::size_t>(seed, 5)) rig.world.RunFor(10us);
+    rig.Stop();
+    rig.disk.AfterPowerLoss();
+    EXPECT_EQ(rig.Restart(), 0U) << seed;
+    rig.ExpectAllReadable();
+  }
 }
 
 TEST(Journal, AReusedFileShowsNoneOfItsOldPieces) {

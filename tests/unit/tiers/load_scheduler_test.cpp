@@ -260,5 +260,22 @@ TEST(LoadScheduler, AClientsReadsGoFirstAndThenItsPrefetchesByDeadline) {
   EXPECT_EQ(sim::World().Run(OrderOfTurns()), "-r123");
 }
 
+TEST(LoadScheduler, OneSlowLoadShowsThatADiskCrawls) {
+  sim::World world;
+  LoadScheduler disk(LoadScheduler::Store::kDisk);
+  const auto answer = [](Duration after) -> Task<Result<Bytes>> {
+    co_await Sleep(after);
+    co_return Bytes::Allocate(kKiB);
+  };
+  const auto load_time_after = [&](Duration took) -> Task<Duration> {
+    const Semaphore::Permit turn = co_await disk.Turn(kKiB);
+    std::ignore = co_await disk.Watch(answer(took));
+    co_return disk.progress().load_time;
+  };
+  for (int i = 0; i < 32; ++i) EXPECT_LT(world.Run(load_time_after(1ms)), 2ms);
+  EXPECT_GE(world.Run(load_time_after(300ms)), 300ms);
+  EXPECT_LT(world.Run(load_time_after(1ms)), 50ms);
+}
+
 }  // namespace
 }  // namespace upwell

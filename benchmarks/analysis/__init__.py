@@ -1,1 +1,0 @@
-"""Benchmarks of analysts' work. Run them from benchmarks/, as in `python -m analysis.analyses`."""

@@ -1,1 +1,0 @@
-"""Measurements that the scorecard does not cover. Each runs as `python -m suites.NAME`."""

@@ -1,0 +1,1 @@
+target_sources(etcd_test PRIVATE unit/host/etcd_cluster.cpp unit/host/support.cpp)
