@@ -28,6 +28,7 @@ constexpr std::array kLastKinds{LastKinds{pb::Record::kRecoverable, pb::Edit::kE
                                 LastKinds{pb::Record::kDamaged, pb::Attach::kRenewsFieldNumber},
                                 LastKinds{pb::Record::kWriteHorizon, pb::Edit::kTake},
                                 LastKinds{pb::Record::kDismiss, pb::Edit::kHistory},
+                                LastKinds{pb::Record::kDismiss, pb::Edit::kHistory},
                                 LastKinds{pb::Record::kDismiss, pb::Edit::kHistory}};
 static_assert(kLastKinds.size() + 1 == Raw(kNewestLevel), "add a row for the level before");
 
