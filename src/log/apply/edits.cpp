@@ -296,7 +296,8 @@ class Editor {
 
   Status CreateGroup(const std::string& name, Attributes attributes, bool is_moved = false) {
     const std::uint64_t id = TakeId(attributes);
-    UPWELL_TRY(CheckAttributes(attributes));
+    if (!is_moved || state_.level < Level::kRelease08)
+      UPWELL_TRY(CheckAttributes(attributes, state_.level));
     UPWELL_TRY(Claim(name));
     if (state_.level >= Level::kRelease04) {
       if (!is_moved) result_.created = result_.next_array++;
@@ -325,6 +326,7 @@ class Editor {
     if (state_.level >= Level::kRelease03) encoded.set_settled_steps(0);
     encoded.set_length_unleased(state_.level >= Level::kRelease04);
     encoded.set_shape_version(Raw(state_.version));
+    UPWELL_TRY(CheckSpec(Decode(encoded.spec()), state_.level));
     UPWELL_LET(entry, Decode(encoded));
     UPWELL_TRY(Claim(entry.spec.name));
     NoteGrowth(state_, entry, 0);
@@ -426,7 +428,7 @@ class Editor {
       }
       for (const std::string& key : edit.erase()) attributes.erase(key);
       for (const pb::Attribute& set : edit.set()) attributes[set.key()] = set.value();
-      return CheckAttributes(attributes);
+      return CheckAttributes(attributes, state_.level);
     };
     if (edit.array() != 0) {
       return draft_.Modify(edit.array(), [&](ArrayEntry& array) {

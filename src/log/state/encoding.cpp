@@ -44,7 +44,7 @@ void Encode(const SecondLayout& second, pb::SecondLayout* out) {
 Result<std::shared_ptr<const Layout>> DecodeLayout(const ArraySpec& spec, const auto& placement,
                                                    std::int64_t shard_count,
                                                    std::int64_t slice_steps = 0) {
-  UPWELL_TRY(CheckSpec(spec));
+  UPWELL_TRY(CheckForm(spec));
   Layout layout = LayoutOf(spec, ArrayId{placement.id()});
   std::int64_t& steps = layout.chunk_shape[layout.order_dim];
   if (slice_steps > 0 && slice_steps < steps) {

@@ -2,6 +2,7 @@
 
 #include "sim/cluster/nemesis.h"
 #include "sim/cluster/revoker.h"
+#include "sim/cluster/state_loader.h"
 
 namespace upwell::sim {
 namespace {
@@ -103,6 +104,7 @@ RunReport Simulate(std::uint64_t seed) {
   World world(seed);
   const Setup setup = ChooseSetup(world.dice());
   Testbed testbed(world, setup.cluster);
+  const StateLoader loader(testbed.cluster.log, testbed.witness);
   Furnish(testbed, setup);
   testbed.witness.projects_reads = true;
   Announce(testbed, setup);
