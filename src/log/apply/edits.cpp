@@ -116,7 +116,7 @@ class Editor {
     UPWELL_TRY(renewal.Apply(draft_));
     if (IsDeclared()) UPWELL_TRY(datasets_.MarkLateness());
     for (const auto& growth : GrowthOfLateArrays(state_, catalog_, draft_.edited_arrays()))
-      UPWELL_TRY(Resize(growth));
+      UPWELL_TRY(About(ArrayId{growth.array()}, Resize(growth)));
     if (adds_passing_snapshot_ ||
         (!change_.edits().empty() && change_.edits(0).has_take_snapshot())) {
       UPWELL_TRY(CheckSnapshotRoom(catalog_, state_.level, change_.author().user(),
@@ -127,9 +127,9 @@ class Editor {
     for (const ArrayId id : draft_.edited_arrays()) {
       const auto array = catalog_.Find(id);
       if (!array) continue;
-      UPWELL_TRY(CheckSharedDims(catalog_, array->spec, rights_));
-      UPWELL_TRY(CheckHoldsSource(*array));
-      UPWELL_TRY(CheckPublishedHaveLabels(*array));
+      UPWELL_TRY(About(id, CheckSharedDims(catalog_, array->spec, rights_)));
+      UPWELL_TRY(About(id, CheckHoldsSource(*array)));
+      UPWELL_TRY(About(id, CheckPublishedHaveLabels(*array)));
     }
     UPWELL_TRY(CheckRoundedArrays(state_, catalog_, draft_.edited_arrays()));
     UPWELL_LET(expiry, IsDeclared() ? datasets_.Settle(published_)
@@ -141,6 +141,10 @@ class Editor {
 
  private:
   bool IsDeclared() const { return state_.level >= Level::kRelease05; }
+
+  Status About(ArrayId id, const Status& verdict) const {
+    return verdict.ok() ? verdict : ToldTo(rights_, catalog_.Find(id)->spec.name, verdict);
+  }
 
   Status Expire(const Expiry& expiry) {
     if (expiry.first_kept.empty() && expiry.cycles.empty()) return {};
