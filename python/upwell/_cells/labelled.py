@@ -101,4 +101,4 @@ class Meant:
             raise ValueError(f"{spec.name!r} would read the value {known[taken][0]} as missing")
         source = self._source if self._says(FACTORS) else stored.with_limits(self._source.limits)
         if source.limits and (own := limits.in_force(source, stored)):
-            limits.check_validity(spec.name, known, own, stored.without_leftovers())
+            limits.check_validity(spec.name, known, own, stored)
