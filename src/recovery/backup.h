@@ -30,7 +30,7 @@ struct Backup {
   std::size_t moment_count = 0;
   std::vector<std::string> damage;    // What neither the archive nor the destination has whole.
   std::vector<std::string> attached;  // The arrays whose source files it does not hold.
-  std::string why_unfreed = {};       // Empty unless an I/O error kept it from freeing objects.
+  std::string why_unfreed = {};       // Empty unless an unreadable moment kept it from freeing.
 };
 
 // `destination` must be unused, or hold a backup of the same life of this cluster, to which it

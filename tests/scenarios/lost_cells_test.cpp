@@ -201,6 +201,33 @@ TEST_P(LostCells, WriteBackPassesALostBaseAndRestoringItLaterMendsTheChunk) {
   EXPECT_FALSE(testbed_.witness.Verdict().has_value());
 }
 
+TEST_P(LostCells, ABaseIsKeptWhateverTheListingsLackAndGoesOnceItsChunkIsMended) {
+  SimArchive& archive = scenario_.cluster.archive;
+  const auto [name, bytes] = LoseBase();
+  archive.objects[name] = bytes;
+  archive.failing.insert(name);
+  EmptyCaches();
+  ASSERT_TRUE(Write(kTopRow).ok());
+  Flush();
+  const auto collect = [&] {
+    ASSERT_TRUE(Write(other_chunk_).ok());
+    if (GetParam()) scenario_.EndHistory();
+    Flush();
+    world_.RunFor(1min);
+  };
+  for (const auto& [other, contents] : archive.objects) {
+    if (other.starts_with("shards/") && contents.empty()) archive.unseen.insert(other);
+  }
+  collect();
+  archive.unseen.clear();
+  archive.failing.clear();
+  world_.RunFor(1min);
+  EXPECT_EQ(ReadCold(scenario_.one_chunk).message(), "");
+  collect();
+  EXPECT_FALSE(archive.objects.contains(name));
+  EXPECT_EQ(ReadCold(scenario_.one_chunk).message(), "");
+}
+
 TEST_P(LostCells, ALostBaseIsListedThoughAllNodesCrashAsItsRemnantIsArchived) {
   const std::string name = LoseBase().first;
   ASSERT_TRUE(Write(kTopRow).ok());

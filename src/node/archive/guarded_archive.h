@@ -37,6 +37,7 @@ class GuardedArchive final : public ScheduledArchive {
   bool KeepsFailing(const std::string& name) const override {
     return hung_reads_.KeepsFailing(name);
   }
+  Task<> AwaitVerdict(std::string name) const { return hung_reads_.AwaitVerdict(std::move(name)); }
   Duration longest_hang() const override { return hung_reads_.longest_hang(); }
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Result<std::vector<ObjectEntry>>> ListToRead(std::string folder) override;
@@ -159,8 +160,8 @@ class GuardedArchive final : public ScheduledArchive {
   int transfers_ = 0;
   Signal idle_;
   Scope looking_;
-  HungReads hung_reads_{store_,
-                        [this]() -> Task<Status> { co_return (co_await Enter()).status(); }};
+  HungReads hung_reads_{store_, [this]() -> Task<Status> { co_return (co_await Enter()).status(); },
+                        [this](std::string name) { return Holds({std::move(name)}); }};
   Adopter adopter_;  // Last, since its check uses all of the above.
 };
 

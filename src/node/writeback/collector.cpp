@@ -1,6 +1,7 @@
 #include "node/writeback/collector.h"
 
 #include "base/check.h"
+#include "node/archive/kept_roots.h"
 #include "tiers/archive/moved_images.h"
 
 namespace upwell {
@@ -22,12 +23,9 @@ void Collector::OnRecord(const AppliedRecord& applied) {
   if (applied.record.has_change() || !applied.outcome.status.ok()) return;
   points_.OnRecord(applied.record);
   if (applied.record.has_recoverable()) {
-    recoverable_roots_.clear();
+    recoverable_roots_ = RootsToKeep(log_.state());
     freed_by_point_ = log_.machine().checkpoint().last_freed;
-    for (const ShardId shard : log_.AllShards()) {
-      recoverable_roots_.push_back(log_.RootOf(shard));
-      roots_.point_roots()[shard] = {recoverable_roots_.back()};
-    }
+    for (const ShardRoot& root : recoverable_roots_) roots_.point_roots()[root.shard] = {root};
   }
   checkpoint_or_move_.NotifyAll();
 }

@@ -1,5 +1,6 @@
 #include "node/writeback/stored_points.h"
 
+#include "node/archive/kept_roots.h"
 #include "node/archive/recovery_points.h"
 #include "node/writeback/light_points.h"
 
@@ -18,8 +19,7 @@ void StoredPoints::OnRecord(const pb::Record& record) {
   for (std::uint32_t shard = 0; shard < log_.state().shards.size(); ++shard) {
     if (machine.BehindCheckpoint(ShardId{shard})) return;
   }
-  Unlogged& point = unlogged_.emplace_back();
-  for (const ShardId shard : log_.AllShards()) point.roots.push_back(log_.RootOf(shard));
+  unlogged_.push_back({RootsToKeep(log_.state())});
 }
 
 // The roots are noted before the listing. A point that it misses has those roots or later ones, or
@@ -27,8 +27,8 @@ void StoredPoints::OnRecord(const pb::Record& record) {
 Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
   const LogState checkpoint = log_.machine().checkpoint();
   Needed needed{.recoverable = log_.state().recoverable, .lightened_through = checkpoint.version};
-  for (const ShardId shard : log_.SeatedShards()) {
-    if (log_.Owns(shard)) needed.shards.push_back({log_.RootOf(shard), {}});
+  for (ShardRoot& root : RootsToKeep(log_.state())) {
+    if (log_.Owns(root.shard)) needed.shards.push_back({std::move(root), {}});
   }
   const std::vector<Unlogged> unlogged = unlogged_;
   const Result<RecoveryPoints> listed = co_await RecoveryPoints::List(archive_);
@@ -57,10 +57,8 @@ Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
     if (point.version < needed.recoverable || point.version > newest_version) continue;
     needed.points.push_back(taken_at);
     if (HasEndedMoments(point, checkpoint)) needed.lightened_through = needed.recoverable;
-    for (auto& [newest, of_points] : needed.shards) {
-      const ShardEntry& shard = point.shard(newest.shard);
-      of_points.push_back({newest.shard, shard.revision, shard.root});
-    }
+    const std::vector<ShardRoot> roots = RootsToKeep(point);
+    for (auto& [newest, of_points] : needed.shards) of_points.push_back(roots[Raw(newest.shard)]);
   }
   if (needed.points.empty())
     co_return Error(Code::kOutdated, "the recovery point is being replaced");

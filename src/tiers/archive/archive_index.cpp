@@ -220,6 +220,7 @@ Task<Result<ArchiveIndex::Survey>> ArchiveIndex::FindGarbage(ShardRoot root, Ver
     UPWELL_CO_LET(more, co_await NeededObjects(pages_, kept));
     needed.swap(more);
     needed.merge(more);
+    holds.insert(holds.end(), kept.holds.begin(), kept.holds.end());
     const Result<RootPointer> pointer = DecodePointer(kept.pointer);
     for (const Doubt& doubt : pointer->doubts) {
       holds.push_back({{}, doubt.revision});

@@ -14,12 +14,13 @@ Status ReadOnly() { return Error(Code::kIoError, "the simulated archive is read-
 // Those after `after`, and one more than `most` if there are more.
 std::vector<ObjectEntry> Listing(const std::map<std::string, std::string>& place,
                                  const std::string& start, const std::string& after,
-                                 std::size_t most) {
+                                 std::size_t most, const std::set<std::string>& unseen) {
   std::vector<ObjectEntry> entries;
   for (auto object = after.empty() ? place.lower_bound(start) : place.upper_bound(after);
        object != place.end() && object->first.starts_with(start) && entries.size() <= most;
        ++object) {
     if (object->first.find('/', start.size()) != std::string::npos) continue;
+    if (unseen.contains(object->first)) continue;
     entries.push_back({object->first, std::ssize(object->second)});
   }
   return entries;
@@ -77,6 +78,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     (Strays(name) ? *stand_in : shown())[name] = object.text();
     unreadable.erase(name);
     failing.erase(name);
+    hollow.erase(name);
     ++puts;
     bytes_written += std::ssize(object);
     if (name.ends_with(".parity")) {
@@ -95,7 +97,8 @@ Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::
   co_return co_await Call([this, name, offset, size]() -> Result<Bytes> {
     const auto& place = shown();
     const auto object = place.find(name);
-    if (object == place.end()) return Error(Code::kNotFound, "the archive has no {}", name);
+    if (object == place.end() || unseen.contains(name) || hollow.contains(name))
+      return Error(Code::kNotFound, "the archive has no {}", name);
     if (unreadable.contains(name)) return Error(Code::kIoError, "cannot read {}", name);
     if (failing.contains(name)) return Error(Code::kUnavailable, "error 500 for {}", name);
     const std::string_view whole = object->second;
@@ -117,7 +120,7 @@ Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
     const bool strays = number == 0 && Strays(folder);
     auto page = co_await Call([this, folder, after, strays]() -> Result<std::vector<ObjectEntry>> {
       ++billed_calls;
-      return Listing(strays && stand_in ? *stand_in : shown(), folder, after, page_entries);
+      return Listing(strays && stand_in ? *stand_in : shown(), folder, after, page_entries, unseen);
     });
     UPWELL_CO_TRY(page);
     for (const ObjectEntry& entry : std::span(*page).first(std::min(page->size(), page_entries)))

@@ -53,7 +53,9 @@ class SimArchive final : public Archive, public Service {
   bool is_backup = false;                  // A sound copy may then replace one with damage.
   std::set<std::string> unreadable;        // Reads of these objects fail, until they are put again.
   std::set<std::string> failing;           // The same, but they fail as in an outage.
-  std::set<std::string> hung;        // Reads of these objects wait while they are listed here.
+  std::set<std::string> hollow;  // They are listed, but reads miss them until they are put again.
+  std::set<std::string> unseen;  // Listings and reads miss these objects while they are named here.
+  std::set<std::string> hung;    // Reads of these objects wait while they are listed here.
   std::set<std::string> hung_hosts;  // So do all calls from these hosts.
   std::uint64_t identity = 0;
   bool has_gateways = false;  // Each host then knows it by another identity.
