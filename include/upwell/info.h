@@ -246,6 +246,7 @@ struct ClusterStatus {
   int spare_failures = 0;
   Shortage shortage = Shortage::kUnknown;
   bool on_one_machine = false;
+  bool on_one_host = false;  // It has several machines, but they all share one kernel.
 };
 
 }  // namespace upwell

@@ -1,7 +1,9 @@
 #include "os/machine.h"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <netdb.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -14,6 +16,8 @@
 
 namespace upwell {
 namespace {
+
+constexpr const char* kBootIdFile = "/proc/sys/kernel/random/boot_id";
 
 // Gives zero, or the error of `getaddrinfo`.
 int LookUp(const std::string& host, int family) {
@@ -36,8 +40,21 @@ std::string HostName() {
 
 std::string BootId() {
   std::string id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  std::ifstream(kBootIdFile) >> id;
   return id;
+}
+
+bool BootIdIsHidden() {
+  struct statfs facts{};
+  return statfs(kBootIdFile, &facts) != 0 || facts.f_type != PROC_SUPER_MAGIC || BootId().empty();
+}
+
+bool MayBeVirtualMachine() {
+  std::ifstream processors("/proc/cpuinfo");
+  for (std::string line; std::getline(processors, line);) {
+    if (line.starts_with("flags")) return line.find(" hypervisor") != std::string::npos;
+  }
+  return true;
 }
 
 std::string NetworkStackId() {

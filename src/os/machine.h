@@ -14,6 +14,12 @@ std::string HostName();
 // Names this run of the kernel, and is the same in all of its containers. Empty if it is hidden.
 std::string BootId();
 
+// Whether that id may be this container's alone. LXC mounts a random one over the kernel's.
+bool BootIdIsHidden();
+
+// Whether this is a virtual machine, or the processor does not say.
+bool MayBeVirtualMachine();
+
 // Differs between any two places where the same port can be taken at one time. Empty if unknown.
 std::string NetworkStackId();
 

@@ -9,6 +9,7 @@
 #include "node/archive/archive_names.h"
 #include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
+#include "node/replica/notary.h"
 #include "recovery/attached_arrays.h"
 #include "tiers/archive/archive_index.h"
 #include "tiers/archive/moved_images.h"
@@ -23,6 +24,7 @@ constexpr std::int64_t kIndexCacheBytes = 16 * kMiB;
 constexpr std::size_t kShardsInFlight = 16;
 // Long enough for a running cluster to replace its committer and go on with its pulses.
 constexpr Duration kWatchTime = 3 * kPulsePeriod + 1s;
+static_assert(kWatchTime >= kPanelFadesAfter, "no note reaches the notaries of the life before");
 // A stopped cluster's last requests may still be on their way to the archive. So a change within
 // this time only starts the recovery afresh.
 constexpr Duration kStragglerTime = 2 * kPulsePeriod;

@@ -317,7 +317,7 @@ TEST_F(PanelOfLevel5, WordsCountOnlyOnceItHasFaded) {
   world.RunFor(2s);
   for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
   Write(box);
-  EXPECT_GT(world.now() - cut_at, NotaryFadesAfter(OldNodes()));
+  EXPECT_GT(world.now() - cut_at, kNotaryFadesAfter);
 }
 
 // No note gets through, and the second reader does not hear the committer's own notary.

@@ -84,6 +84,7 @@ Reach ReachOf(const pb::Record& record) {
     case kHomes:
     case kDrain:
     case kQuarantine:
+    case kKernelRuns:
     case kNotaryEnded:
     case kDismiss:
     case kHorizon:

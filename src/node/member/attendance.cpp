@@ -50,6 +50,8 @@ void Attendance::OnRecord(const AppliedRecord& applied) {
   } else if (record.drain().done()) {
     drained_ = state.version;
     NoteMachines();
+  } else if (record.has_kernel_runs()) {
+    NoteMachines();
   } else if (record.has_homes()) {
     bookmarks_ = BookmarksNeeded(state);  // `LogBookmark` guards this change.
   }

@@ -47,6 +47,8 @@ class Membership {
  private:
   // Every barrier and commit passes etcd's leader, so a sick machine must not keep it.
   Task<> ShedLeaderWhileSick();
+  // The log cannot tell a node's move to a second host from a reboot of the first.
+  Task<> ShowThatKernelRuns();
   Task<Status> TryOpen();
   Task<> CheckLogOnceArchiveAnswers();
   Task<Status> Found(bool directory_is_used);

@@ -40,7 +40,8 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
     out->set_state(StateOf(state, node));
     out->set_machine(node.registration.machine());
     out->set_quarantine(node.quarantine);
-    if (kernels_count) out->set_boot_id(node.registration.boot_id());
+    if (kernels_count || !node.kernel_has_ended || state.InGoodStanding(node.member))
+      out->set_boot_id(node.registration.boot_id());
     out->set_rack(node.registration.rack());
     out->set_pid(node.registration.pid());
     out->set_dir(node.registration.dir());

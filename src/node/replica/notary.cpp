@@ -27,10 +27,6 @@ Task<Result<FileEntry>> NameOf(Disk& disk, Runtime& runtime) {
 
 }  // namespace
 
-Duration NotaryFadesAfter(const NodeOptions& options) {
-  return std::max<Duration>(5s, options.failure_timeout / 2);
-}
-
 Task<> Notary::Open(Disk& disk) {
   if (options_.release.level < Level::kRelease05) co_return;
   if (const auto name = co_await NameOf(disk, runtime_); name.ok()) {
@@ -57,8 +53,7 @@ Task<> Notary::Run() {
     const std::scoped_lock lock(mutex_);
     if (!Sabotaged("overlook-new-panel"))
       marks_.Raise(kEveryArray, Sketch::Of(StepSpan::Whole()), Version{log_.state().panel.since()});
-    if (!log_.state().panel.dismissed())
-      answers_until_ = barriers_.fresh_at() + NotaryFadesAfter(options_);
+    if (!log_.state().panel.dismissed()) answers_until_ = barriers_.fresh_at() + kNotaryFadesAfter;
   }
 }
 

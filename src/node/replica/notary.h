@@ -20,8 +20,10 @@ namespace upwell {
 using NoteMethod = PeerMethod<270, pb::NoteRequest, pb::NoteResponse>;
 
 // A notary falls silent this long after its node last found, by a barrier, that the panel was not
-// dismissed. That is less than a recovery takes, after which no note could reach it.
-Duration NotaryFadesAfter(const NodeOptions& options);
+// dismissed. It follows no setting, since other nodes and `recover` must outwait it.
+inline constexpr Duration kNotaryFadesAfter = 5s;
+// How long they wait, since its clock may run slow.
+inline constexpr Duration kPanelFadesAfter = kNotaryFadesAfter * 11 / 10;
 
 // Its marks are only in memory, so each start draws a new token. See docs/internals/protocol.md.
 class Notary {

@@ -337,6 +337,7 @@ class RecordMaker {
         break;
       case pb::Record::kGone:
         record.set_gone(KeyOf(state_.members));
+        if (Below(4) == 0) record.set_kernel_runs(record.gone());
         break;
       case pb::Record::kHomes:
         record.mutable_homes()->add_shards(Shard());
