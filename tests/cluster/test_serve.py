@@ -55,6 +55,34 @@ def test_each_caller_has_its_own_rights_until_it_is_revoked(cluster, server):
         assert server.get(key.format("public"))[0] in (401, 403)
 
 
+def test_a_token_shows_no_hidden_name(cluster, server):
+    cluster.connect().create_array("public/.draft", 3, "f4")
+    for path in ("/zarr/public/.draft/zarr.json", "/dap/public/.draft.dds"):
+        assert server.get(path)[0] == 404
+    for path in (
+        "/index/public",
+        "/zarr/public/zarr.json",
+        "/zarr/public/.zmetadata",
+        "/dap/public.dds",
+    ):
+        status, body = server.get(path)
+        assert (status, b"sst" in body, b"draft" in body) == (200, True, False)
+
+
+def test_an_open_view_of_a_snapshot_ends_while_its_group_is_out_of_reach(cluster, server):
+    admin = cluster.connect()
+    admin.create_group("public/ens").set_members("m*")
+    for member in ("m0", "m1"):
+        admin.create_array(f"public/ens/{member}/v", (1, 2), "f4", dims=("time", "x")).publish(0)
+    admin["public"].snapshot("kept")
+    path = "/snapshots/kept/cube/zarr/public/ens/v/zarr.json"
+    assert server.get(path)[0] == 200
+    admin.rename("public/ens", "secret/ens")
+    assert server.get(path)[0] == 403
+    admin.rename("secret/ens", "public/ens")
+    assert server.get(path)[0] == 200
+
+
 def test_an_address_gives_one_version_across_a_recovery(cluster):
     key, reader = "/zarr/public/sst/c/0/0", cluster.dir / "credentials/reader"
     cluster.run("close")

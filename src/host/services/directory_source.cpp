@@ -10,6 +10,7 @@
 #include "base/scope.h"
 #include "base/semaphore.h"
 #include "host/services/files.h"
+#include "host/services/own_files.h"
 #include "host/services/source_trace.h"
 #include "host/thread_pool.h"
 
@@ -36,6 +37,7 @@ std::string PathOf(const Fd& file) { return fmt::format("/proc/self/fd/{}", file
 struct Found {
   Fd file;                           // Not valid if it is missing.
   std::int64_t link_changed_ns = 0;  // If its own name is a link.
+  std::string real_path = {};
 };
 
 Status Failure(std::string_view action, const std::string& path) {
@@ -64,8 +66,9 @@ Result<Found> Find(const SourcePlaces& places, const std::string& path) {
       const std::string whole = (rest.empty() ? real : real / rest).lexically_normal();
       if (error || !places.Allow(whole)) return NotInSources(path);
       UPWELL_TRY(CheckConfined(places, whole, path));
+      if (LiesInOwnFolder(real)) return IsUpwellsOwn(path);
       UPWELL_TRY(failure);
-      return rest.empty() ? Found{std::move(file), is_link ? Nanoseconds(link.st_ctim) : 0}
+      return rest.empty() ? Found{std::move(file), is_link ? Nanoseconds(link.st_ctim) : 0, whole}
                           : Found();
     }
     errno = cause;
@@ -123,6 +126,7 @@ Result<SourceBytes> ReadPath(const SourcePlaces& places, const std::string& path
   if (stat->missing()) return SourceBytes{*stat};
   if (stat->entry.kind != SourceEntry::Kind::kFile)
     return Error(Code::kPermissionDenied, "{} is a folder, not a file", path);
+  if (IsNamedAsOwnFile(found.real_path)) return IsUpwellsOwn(path);
   Fd file(open(PathOf(found.file).c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.valid()) return Failure("open", path);
   fcntl(file.get(), F_SETFL, O_DIRECT);  // Refused where there is no direct I/O.
