@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/limits.h"
 #include "client/catalog/snapshots.h"
 #include "client/catalog/users.h"
 #include "client/write/write.h"
@@ -250,6 +251,16 @@ TEST_F(Tokens, AWriteThatARevocationOvertakesNeverCommits) {
   ASSERT_TRUE(scenario.world.Run(RevokeUser(scenario.testbed.client, "ana")).ok());
   scenario.Release();
   EXPECT_THAT(scenario.Await(write).message(), HasSubstr("revoked"));
+}
+
+TEST_F(Tokens, UsersAreListedThoughTheirRightsFillSeveralMessages) {
+  const std::vector<std::string> rights(kMaxRightsPerUser, std::string(kMaxNameBytes, 'x'));
+  std::vector<std::string> names;
+  for (int i = 0; i < kMaxMessageHeadBytes / (kMaxRightsPerUser * kMaxNameBytes) + 1; ++i)
+    Enrol(scenario, {.name = names.emplace_back(fmt::format("u{:03}", i)), .read = rights});
+  const auto users = scenario.world.Run(ListUsers(scenario.testbed.client));
+  ASSERT_EQ(users.status().message(), "");
+  EXPECT_TRUE(std::ranges::equal(*users, names, {}, &upwell::User::name));
 }
 
 TEST_F(Tokens, AConditionOnAGuessedIdTellsNoName) {
