@@ -1,6 +1,6 @@
 #include "os/machine.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <linux/magic.h>
 #include <netdb.h>
 #include <sys/vfs.h>
@@ -10,6 +10,7 @@
 #include <climits>
 #include <fstream>
 #include <memory>
+#include <set>
 #include <sstream>
 
 #include "host/posix.h"
@@ -55,6 +56,30 @@ bool MayBeVirtualMachine() {
     if (line.starts_with("flags")) return line.find(" hypervisor") != std::string::npos;
   }
   return true;
+}
+
+// Only root can read the UUID, but EC2 puts the instance's id in the tag.
+std::string HardwareId() {
+  const auto word_in = [](const std::filesystem::path& file) {
+    std::string word;
+    std::ifstream(file) >> word;
+    return word;
+  };
+  std::set<std::string> words{word_in("/sys/class/dmi/id/product_uuid"),
+                              word_in("/sys/class/dmi/id/board_asset_tag")};
+  std::error_code none;
+  for (const auto& interface : std::filesystem::directory_iterator("/sys/class/net", none)) {
+    // The addresses of other interfaces may be drawn at each boot.
+    if (word_in(interface.path() / "addr_assign_type") == "0" &&
+        exists(interface.path() / "device", none))
+      words.insert(word_in(interface.path() / "address"));
+  }
+  return fmt::format("{}", fmt::join(words, ""));
+}
+
+Duration WallClockLead() {
+  const Duration wall = std::chrono::system_clock::now().time_since_epoch();
+  return wall - BootTime().time_since_epoch();
 }
 
 std::string NetworkStackId() {

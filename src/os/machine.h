@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "base/time.h"
 #include "host/address.h"
 
 namespace upwell {
@@ -19,6 +20,13 @@ bool BootIdIsHidden();
 
 // Whether this is a virtual machine, or the processor does not say.
 bool MayBeVirtualMachine();
+
+// Stays through reboots, but differs in a virtual machine's clone, unless the hypervisor has copied
+// its addresses and its UUID too. Empty in most containers.
+std::string HardwareId();
+
+// The wall clock less the clock that counts from the boot.
+Duration WallClockLead();
 
 // Differs between any two places where the same port can be taken at one time. Empty if unknown.
 std::string NetworkStackId();

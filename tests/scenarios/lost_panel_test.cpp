@@ -14,7 +14,23 @@ using testing::HasSubstr;
 
 class WholePanel : public testing::Test, protected Court {
  protected:
-  WholePanel() : Court(Scenario::Nodes(7), "", 1, /*sits=*/false) {}
+  WholePanel() : Court(Options(), "", 1, /*sits=*/false) { wall_clock_lead = {}; }
+
+  static NodeOptions Options() {
+    NodeOptions options = Scenario::Nodes(7);
+    options.wall_clock_lead = [] { return wall_clock_lead; };
+    return options;
+  }
+
+  // Of their whole disks, at their addresses. The reader's datagrams still go to the originals.
+  void BootClonesOf(const std::vector<Machine*>& originals) {
+    for (Machine* clone : originals) {
+      world.network().Reassign(clone->address);
+      world.network().Reset(clone->host);
+      clone->process = &scenario.cluster.StartProcess(clone->host);
+      scenario.cluster.Reboot(*clone, 3s);
+    }
+  }
 
   void Clone(const Machine& original) {
     scenario.cluster.node_options().id = NodeId(original.index + 1);
@@ -24,6 +40,8 @@ class WholePanel : public testing::Test, protected Court {
     clone.disk.Restore(original.disk.Copy());
     world.RunFor(2ms);
   }
+
+  static inline Duration wall_clock_lead;
 };
 
 TEST_F(WholePanel, WithAllOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWord) {
@@ -147,6 +165,36 @@ TEST_F(WholePanel, AFalseWordOfAnOperatorJustAfterACutMisleadsNobody) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
+TEST_F(WholePanel, SeatsWithALongerTimeoutThanTheCommittersFadeAsSoon) {
+  NodeOptions& options = scenario.cluster.node_options();
+  const NodeOptions usual = options;
+  const auto restart = [&](const std::vector<Machine*>& nodes) {
+    for (Machine* node : nodes) {
+      scenario.cluster.Kill(*node, 1ms);
+      world.RunFor(30s);
+    }
+  };
+  std::vector<Machine*> patient;
+  for (Machine& node : scenario.cluster.machines) {
+    if (&node != committer && std::ranges::count(others, &node) == 0) patient.push_back(&node);
+  }
+  options.failure_timeout = 60s;
+  options.beside_etcd = !usual.beside_etcd;  // So they get the seats that fall vacant.
+  restart(patient);
+  options = usual;
+  restart(std::exchange(others, patient));
+  ASSERT_EQ(scenario.Notaries(), others);
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  reader->process.Freeze();
+  Maroon(others);
+  world.RunFor(2s);
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  Write(box);
+  reader->process.Resume();
+  EXPECT_FALSE(IsThere());
+}
+
 // The clocks of two originals stand still meanwhile, and the third hears only the reader.
 TEST_F(WholePanel, AFalseWordOfACloneMisleadsNobody) {
   const Box box = ChunkAwayFrom(others);
@@ -207,19 +255,14 @@ TEST_F(WholePanel, FalseWordsAboutAllWhoseClocksStandStillMisleadNobody) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
-// So is this. The reader's datagrams still go to the originals.
+// So is this. The clones have the hardware's addresses and UUID too.
 TEST_F(WholePanel, ClonesOfWholeDisksAtTheAddressesOfMostMisleadNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   const std::vector<Process*> originals{others[0]->process, others[1]->process, others[2]->process};
   reader->process.Freeze();
   for (Process* each : originals) each->Freeze();
-  for (Machine* clone : {others[0], others[1]}) {
-    world.network().Reassign(clone->address);
-    world.network().Reset(clone->host);
-    clone->process = &scenario.cluster.StartProcess(clone->host);
-    scenario.cluster.Reboot(*clone, 3s);
-  }
+  BootClonesOf({others[0], others[1]});
   Write(box);
   Maroon(others);
   reader->process.Resume();
@@ -227,6 +270,46 @@ TEST_F(WholePanel, ClonesOfWholeDisksAtTheAddressesOfMostMisleadNobody) {
   const bool is_stale = IsThere();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
   for (Process* each : originals) each->Kill();
+}
+
+TEST_F(WholePanel, ClonesOfWholeDisksOnOtherHardwareAreNotEnough) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  const std::vector<Process*> originals{others[0]->process, others[1]->process, others[2]->process};
+  reader->process.Freeze();
+  for (Process* each : originals) each->Freeze();
+  scenario.cluster.node_options().hardware = "another";
+  BootClonesOf({others[0], others[1]});
+  const Future<Status> write = scenario.Write(writer, box);
+  world.RunFor(15s);
+  Maroon(others);
+  reader->process.Resume();
+  for (Process* each : originals) each->Resume();
+  EXPECT_TRUE(IsThere());
+  EXPECT_FALSE(write.ready()) << "so those cells were old";
+  for (Process* each : originals) each->Kill();
+}
+
+TEST_F(WholePanel, FalseWordsAboutAllWhoseWallClocksRunOnMisleadNobody) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  reader->process.Freeze();
+  for (Machine* notary : others) notary->process->Freeze();
+  Maroon(others);
+  world.RunFor(6s);
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  wall_clock_lead += 6s + Write(box);
+  reader->process.Resume();
+  for (Machine* notary : others) notary->process->Resume();
+  EXPECT_FALSE(IsThere());
+}
+
+TEST_F(WholePanel, AWallClockThatIsSetSilencesItOnlyForAMoment) {
+  wall_clock_lead += 1h;
+  world.RunFor(500ms);
+  Fetch(chunk);
+  EXPECT_TRUE(IsThere());
+  EXPECT_EQ(Finish(), "");
 }
 
 TEST_F(WholePanel, ThoseThatWereTakenForDeadComeBackAndMisleadNobody) {

@@ -47,6 +47,8 @@ class Attendance {
   std::size_t bookmarks_ = 0;  // That a commit needs.
   // Until a pulse follows this, commits would get fewer than a start on the older log counts on.
   Version bookmarks_fell_{};
+  // Where a cluster of one machine got a second. A start on an older log waits for no other.
+  Version spread_at_{};
   Version drained_{};
   Version old_lists_through_{};  // Before level 7, a node may be excused that has missed no pulse.
 };

@@ -7,6 +7,7 @@
 #include "node/common/options.h"
 #include "node/replica/log_pages.h"
 #include "node/replica/log_view.h"
+#include "node/replica/pause_watch.h"
 #include "node/replica/relay_tree.h"
 #include "node/replica/replica.h"
 #include "node/replica/unwitnessed.h"
@@ -54,7 +55,8 @@ class Follower {
   // The others go on after their own timeout, so this node's counts only up to 5 s.
   bool HasGap() const {
     const std::int64_t excess = 1 + (options_.failure_timeout - 1ns) / 5s;
-    return check_ && Now() > followed_at_ + 2 * Timeout() / excess;
+    return check_ && (pauses_.HasPausedSince(followed_at_, Now()) ||
+                      Now() > followed_at_ + 2 * Timeout() / excess);
   }
   // Fills the log's next number with an empty batch, unless another lands first, and applies it.
   Task<Status> FillNextBatch();
@@ -99,6 +101,7 @@ class Follower {
   std::function<Task<Status>()> check_;
   ReadPage read_page_;
   MonotonicTime followed_at_ = MonotonicTime::min();  // The last barrier that could be believed.
+  mutable PauseWatch pauses_{options_};
   MonotonicTime in_touch_at_ = MonotonicTime::min();
   MonotonicTime shun_relay_until_ = MonotonicTime::min();
   google::protobuf::Map<std::uint64_t, std::uint64_t> progress_;

@@ -31,7 +31,7 @@ Task<> Notary::Open(Disk& disk) {
   if (options_.release.level < Level::kRelease05) co_return;
   if (const auto name = co_await NameOf(disk, runtime_); name.ok()) {
     directory_ = Checksum(fmt::format("{} {} {}", name->name, options_.machine, options_.dir));
-    home_ = Checksum(options_.address, name->stamp);
+    home_ = Checksum(options_.address + options_.hardware, name->stamp);
   }
   auto serving = runtime_.datagrams().Serve(options_.listen, sizeof(NotaryDatagram),
                                             std::bind_front(&Notary::Respond, this));
@@ -53,7 +53,9 @@ Task<> Notary::Run() {
     const std::scoped_lock lock(mutex_);
     if (!Sabotaged("overlook-new-panel"))
       marks_.Raise(kEveryArray, Sketch::Of(StepSpan::Whole()), Version{log_.state().panel.since()});
-    if (!log_.state().panel.dismissed()) answers_until_ = barriers_.fresh_at() + kNotaryFadesAfter;
+    // It looks for a pause now, so that a jump of long ago is not noticed only by a reader.
+    if (!pauses_.HasPausedSince(barriers_.fresh_at(), Now()) && !log_.state().panel.dismissed())
+      in_touch_at_ = barriers_.fresh_at();
   }
 }
 
@@ -121,7 +123,9 @@ bool Notary::Respond(std::span<std::byte> bytes, MonotonicTime now) {
   if (datagram.is_answer() || !datagram.IsSealed(key)) return false;
   {
     const std::scoped_lock lock(mutex_);
-    if (now >= answers_until_ && !Sabotaged("answer-out-of-touch")) return false;
+    const bool has_faded =
+        now >= in_touch_at_ + kNotaryFadesAfter || pauses_.HasPausedSince(in_touch_at_, now);
+    if (has_faded && !Sabotaged("answer-out-of-touch")) return false;
     datagram.mark = marks_.Highest(datagram.array, datagram.chunks);
   }
   datagram.token = token_;

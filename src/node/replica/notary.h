@@ -8,6 +8,7 @@
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
 #include "node/replica/marks.h"
+#include "node/replica/pause_watch.h"
 #include "rpc/reply.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -61,9 +62,10 @@ class Notary {
   std::uint64_t directory_ = 0;
   std::uint64_t home_ = 0;
 
-  std::mutex mutex_;  // For the next two.
+  std::mutex mutex_;  // For the next three.
   Marks marks_;
-  MonotonicTime answers_until_ = MonotonicTime::min();
+  MonotonicTime in_touch_at_ = MonotonicTime::min();  // When the panel was last not dismissed.
+  PauseWatch pauses_{options_};
 
   std::shared_ptr<void> serving_;
 };
