@@ -6,6 +6,7 @@
 #include "client/catalog/admin.h"
 #include "client/catalog/history.h"
 #include "client/catalog/losses.h"
+#include "client/catalog/snapshots.h"
 #include "client/cluster/metadata.h"
 #include "client/history/revert.h"
 #include "client/read/read.h"
@@ -159,6 +160,30 @@ class Room : public SizedArchive, public testing::WithParamInterface<bool> {
   }
 };
 INSTANTIATE_TEST_SUITE_P(SeenOrAQuota, Room, testing::Bool());
+
+TEST_F(SizedArchive, FreesASnapshotsCellsThoughAnotherOfThatInstantStays) {
+  for (const char* name : {"forecast", "scratch"}) {
+    const ArraySpec spec{
+        .name = name, .shape = {1000, kMiB}, .dtype = "S1", .chunks = {1, kMiB}, .codec = "none"};
+    Change({.edits = {edit::CreateArray{spec}}});
+  }
+  scenario_.KeepNoHistory("forecast");
+  Fill("forecast", Steps(4), 'a');
+  const ArrayId array = (*world_.Run(OpenArray(client_, "forecast")))->array_id();
+  const auto kept = world_.Run(TakeSnapshot(client_, array, {}, "kept"));
+  Delete("scratch");
+  Fill("forecast", Steps(4), 'b');
+  ASSERT_EQ(Flush(), "");
+  world_.RunFor(10min);
+  const std::int64_t with_snapshot = archive_.used_bytes();
+  ASSERT_TRUE(world_.Run(ReleaseSnapshot(client_, *kept)).ok());
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(Flush(), "");
+    world_.RunFor(10min);
+  }
+  EXPECT_LT(archive_.used_bytes(), with_snapshot - 3 * kMiB);
+  EXPECT_TRUE(Holds("forecast", Steps(4), 'b'));
+}
 
 TEST_P(Room, HistoryThatLiesAllOnOneNodeStaysWhileOverAQuarterIsFree) {
   const ArraySpec spec{
