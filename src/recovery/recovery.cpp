@@ -215,9 +215,11 @@ Task<Status> NoteMissing(Runtime& runtime, Archive& archive, const LogState& poi
 // that a disk, a client or a stray node remembers can pass for something new.
 LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, RecoveredNodes nodes) {
   const Version start = FirstVersionOfEra(era);
+  pb::Found::Undone& undone = *state.found.add_undone();
+  undone.set_life(state.found.life());
+  undone.set_era(state.found.era());
   state.found.set_era(era);
   state.found.set_life(life);
-  pb::Found::Undone& undone = *state.found.add_undone();
   undone.set_after(Raw(state.version));
   undone.set_before(Raw(start));
   // The point may predate the shards' first homes, and some founders may be gone since.

@@ -173,8 +173,14 @@ Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request
       co_return Error(Code::kInvalidArgument,
                       "upgrade every node before you change the number of copies");
   }
-  UPWELL_CO_LET(response,
-                co_await AskCommitter<AdminMethod>(client, request, "reach the committer"));
+  std::atomic<Version>& unflushed = client.view().unflushed_commit();
+  if (request.has_flush() && request.ticket() == 0) request.set_last_commit(Raw(unflushed.load()));
+  auto answer = co_await AskCommitter<AdminMethod>(client, request, "reach the committer");
+  if (answer.ok() ? answer->done() : answer.code() == Code::kDataLoss) {
+    Version answered_for{request.last_commit()};
+    unflushed.compare_exchange_strong(answered_for, Version{});
+  }
+  UPWELL_CO_LET(response, std::move(answer));
   if (request.ticket() == 0) request.set_ticket(response.ticket());
   const bool moved = last.moved_at == kNever || response.archived() != last.archived;
   if (!moved && !response.obstacle().empty() && Now() - last.moved_at >= client.options().timeout) {

@@ -48,6 +48,9 @@ class ClusterView {
   Status NoteCatalog(Version position, Version position_when_asked);
   bool went_back() const { return went_back_; }  // Whether that has ever failed.
 
+  // The version of this process's last commit, until a flush has answered for it.
+  std::atomic<Version>& unflushed_commit() { return unflushed_commit_; }
+
   // The `DigestOfStarts` that some node has lately sent with cells. Zero before the first.
   std::atomic<std::uint64_t>& heard_starts() { return heard_starts_; }
 
@@ -88,6 +91,7 @@ class ClusterView {
   Guarded<State> state_;
   std::atomic<int> large_reads_ = 0;
   std::atomic<std::uint64_t> heard_starts_ = 0;
+  std::atomic<Version> unflushed_commit_{};
   std::atomic<bool> went_back_ = false;
   Holders holders_;
   RetryBudget budget_;

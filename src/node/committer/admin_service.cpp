@@ -76,6 +76,12 @@ Status CheckNothingAwaited(const LogState& state, std::optional<NodeId> from) {
       awaited, from ? fmt::format(", and node {} may have them", Raw(*from)) : "");
 }
 
+bool IsUndone(const LogState& state, std::uint64_t version) {
+  return std::ranges::any_of(state.found.undone(), [&](const pb::Found::Undone& undone) {
+    return undone.after() < version && version < undone.before();
+  });
+}
+
 }  // namespace
 
 Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
@@ -83,6 +89,11 @@ Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
   UPWELL_CO_TRY(co_await barriers_.Pass());
   if (Version{request.ticket()} > log_.state().version) {
     co_return Error(Code::kInvalidArgument, "the ticket is not this cluster's; start again");
+  }
+  if (IsUndone(log_.state(), request.ticket()) || IsUndone(log_.state(), request.last_commit())) {
+    co_return Error(Code::kDataLoss,
+                    "the cluster has been recovered from its archive meanwhile, which undid the "
+                    "latest changes; make them again");
   }
   if (request.ticket() == 0) UPWELL_CO_TRY(co_await Start(request));
   const Version ticket = request.ticket() != 0 ? Version{request.ticket()} : log_.state().version;
