@@ -13,6 +13,7 @@
 #include "log/state/references.h"
 #include "log/state/rounding_rules.h"
 #include "log/state/state.h"
+#include "log/state/written_regions.h"
 
 namespace upwell {
 namespace {
@@ -65,6 +66,7 @@ void RaiseLevel(LogState& state, Level level) {
   if (old < Level::kRelease05 && level >= Level::kRelease05) level4::ConvertCatalog(state);
   if (old < Level::kRelease06 && level >= Level::kRelease06) StopRoundingExactArrays(state);
   if (old < Level::kRelease07 && level >= Level::kRelease07) FindUnits(state);
+  if (old < Level::kRelease08 && level >= Level::kRelease08) ForgetFillings(state.history);
 }
 
 Status CheckKindExists(const pb::Record& record, Level level) {
