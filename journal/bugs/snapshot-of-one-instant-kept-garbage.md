@@ -8,4 +8,4 @@
 
 **Fix.** A viewer counts by its name too, and by how many names it leaves out. Pages that lie under a snapshot are swept once more after the upgrade, which frees what was left before.
 
-**Test.** `SizedArchive.FreesASnapshotsCellsThoughAnotherOfThatInstantStays`. The moment that leaves a name out has none.
+**Test.** `ViewsOfState.ChangeWithASnapshotThoughAMomentOfThatInstantStays`. Three scenarios with chunks of megabytes freed the cells without the fix too, for a reason that was not traced. The moment that leaves a name out has none.

@@ -12,4 +12,4 @@
 
 **Cost.** One small listing for each saved step of an import. Recoveries by 0.7.0 noted no life, so the old rule holds across those.
 
-**Tests.** The three in `tests/cluster/test_across_recoveries.py`. Each fails on 0.7.0.
+**Tests.** The three in `tests/cluster/test_across_recoveries.py`. Each fails on 0.7.0. `SizedArchive.ARestoreFailsIfARecoveryComesAmidIt` covers the restore.

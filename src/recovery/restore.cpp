@@ -388,6 +388,13 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
   };
   const auto put_in_place = [&]() -> Task<Status> {
     UPWELL_CO_LET(edits, co_await restorer.CheckLabels(name, new_name, staging));
+    // A recovery may have undone part of the copy. It changes the version of every array's shape.
+    UPWELL_CO_LET(
+        sample,
+        co_await List(client, arrays.empty() ? staging : staged(arrays[0]->spec.name), {}, 0));
+    if (sample.life != made.life) co_return Status(Code::kShapeChanged, "the copy has changed");
+    for (const ArrayInfo& array : sample.arrays)
+      edits.emplace_back(edit::ExpectShape{array.id, array.shape_version});
     edits.insert(edits.end(), last.begin(), last.end());
     edits.insert(edits.end(), {kept, edit::Rename{staged(name), new_name}, edit::Remove{staging}});
     co_return (co_await Commit(client, {.edits = edits})).status();
@@ -399,7 +406,12 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
   }
   status = co_await put_in_place();
   if (status.ok()) co_return restorer.restored;
-  if ((co_await List(client, staging, {}, 0)).code() == Code::kNotFound) co_return status;
+  const Result<Listing> left = co_await List(client, staging, {}, 0);
+  if (left.code() == Code::kNotFound) co_return status;
+  if (left.ok() && left->life != made.life) {
+    std::ignore = co_await Commit(client, {.edits = {edit::Remove{staging}}});
+    co_return Error(Code::kUnavailable, "the cluster was recovered amid the restore; run it again");
+  }
   co_return Error(status.code(), "{}. The whole copy is in '{}'", status.message(),
                   PlainName(staged(name)));
 }

@@ -6,7 +6,6 @@
 #include "client/catalog/admin.h"
 #include "client/catalog/history.h"
 #include "client/catalog/losses.h"
-#include "client/catalog/snapshots.h"
 #include "client/cluster/metadata.h"
 #include "client/history/revert.h"
 #include "client/read/read.h"
@@ -161,28 +160,26 @@ class Room : public SizedArchive, public testing::WithParamInterface<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(SeenOrAQuota, Room, testing::Bool());
 
-TEST_F(SizedArchive, FreesASnapshotsCellsThoughAnotherOfThatInstantStays) {
-  for (const char* name : {"forecast", "scratch"}) {
-    const ArraySpec spec{
-        .name = name, .shape = {1000, kMiB}, .dtype = "S1", .chunks = {1, kMiB}, .codec = "none"};
-    Change({.edits = {edit::CreateArray{spec}}});
-  }
-  scenario_.KeepNoHistory("forecast");
-  Fill("forecast", Steps(4), 'a');
-  const ArrayId array = (*world_.Run(OpenArray(client_, "forecast")))->array_id();
-  const auto kept = world_.Run(TakeSnapshot(client_, array, {}, "kept"));
-  Delete("scratch");
-  Fill("forecast", Steps(4), 'b');
+TEST_F(SizedArchive, ARestoreFailsIfARecoveryComesAmidIt) {
+  Store("forecast", Steps(4), 'a');
   ASSERT_EQ(Flush(), "");
-  world_.RunFor(10min);
-  const std::int64_t with_snapshot = archive_.used_bytes();
-  ASSERT_TRUE(world_.Run(ReleaseSnapshot(client_, *kept)).ok());
-  for (int round = 0; round < 2; ++round) {
-    ASSERT_EQ(Flush(), "");
-    world_.RunFor(10min);
-  }
-  EXPECT_LT(archive_.used_bytes(), with_snapshot - 3 * kMiB);
-  EXPECT_TRUE(Holds("forecast", Steps(4), 'b'));
+  SimArchive backup(world_);
+  ASSERT_TRUE(world_.Run(CopyBackup(world_.runtime(), archive_, backup)).ok());
+  User& user = scenario_.AddUser("operator", {.timeout = 1h});
+  bool has_begun = false;
+  const auto restore = [&]() -> Task<Status> {
+    const auto note = [&](const Restored&) { has_begun = true; };
+    co_return (co_await Restore(*user.client, backup, "forecast", "copy", note)).status();
+  };
+  const Future<Status> outcome = scenario_.Start(user, restore());
+  while (!has_begun && !outcome.ready()) world_.RunFor(1ms);
+  user.process.Pause();
+  ASSERT_EQ(Flush(), "");
+  LoseTheLog();
+  Recover();
+  Start();
+  user.process.Resume();
+  EXPECT_THAT(scenario_.Await(outcome).message(), HasSubstr("recovered amid the restore"));
 }
 
 TEST_P(Room, HistoryThatLiesAllOnOneNodeStaysWhileOverAQuarterIsFree) {
