@@ -21,9 +21,9 @@ from upwell._catalog import HOLDS_KEY, Contents, join, parent_of
 from upwell._cells.coding import Coding
 from upwell._cells.ranges import is_physical
 from upwell._commit import Draft, check_write_size, commit
-from upwell._exact_times import misread, note_exact, noted_clock
+from upwell._exact_times import misread, note_floats
 from upwell._files import narrowing, netcdf_source, overwrites, ranks, series
-from upwell._files.instants import exact_steps
+from upwell._files.instants import rough_steps, singles_of
 from upwell._files.labels import grid_variables
 from upwell._files.packing import FACTORS
 from upwell._files.recoding import Share, as_read, coding, counted_with, encoded_as
@@ -38,7 +38,7 @@ from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._staging import Staging
 from upwell._steps import all_steps, withdrawn_steps
-from upwell._views.clocks import Clock
+from upwell._views.clocks import Clock, Singles
 from upwell.errors import ShapeChanged, Unavailable
 
 if TYPE_CHECKING:
@@ -287,7 +287,7 @@ class Append:
         is_label = own.dims == (path.rpartition("/")[2],) and has_time_units(own.attrs)
         if not (is_label and own.dtype == np.float32 and (clock := Clock.of(own.attrs, own.dtype))):
             return False
-        exact = steps[exact_steps(files, share.cells.parts, path)]
+        exact = steps[~rough_steps(files, share.cells.parts, path)]
         return bool(misread(clock, exact, markers(own.attrs, own.dtype)).size)
 
     def _in_joined_encoding(self, joined: Source, path: str) -> NDArray[Any] | None:
@@ -456,7 +456,7 @@ class Append:
     def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         steps: dict[str, NDArray[Any]] = {}
         kept: set[str] = set()
-        exact: dict[str, NDArray[Any]] = {}
+        floats: dict[str, tuple[Singles | None, NDArray[np.bool_]]] = {}
         named = dim or files[0].schema.only_unlimited()
         for given in series.families(files):
             paths = given[0].cells.keys() & self._stored.cells.keys()
@@ -475,7 +475,9 @@ class Append:
                 if path in kept and path in steps:
                     raise ValueError(f"files of different variables differ in {path!r}")
                 if cells is not None and cells.ndim == 1 and path.rpartition("/")[2] == dim:
-                    exact[path] = cells[exact_steps(family, joined.cells[path].parts[1:], path)]
+                    singles = tuple({one for f in family for one in singles_of(f, path) or ()})
+                    are_rough = rough_steps(family, joined.cells[path].parts[1:], path)
+                    floats[path] = singles or None, are_rough
         runs = runs_along(self._around.contents, str(dim))
         held = {
             runs[group].name
@@ -510,8 +512,8 @@ class Append:
             for info in self._planned_on().values():
                 draft.expect_labels(info)
             for path, info in infos_by_path(now).items():
-                if path in exact:
-                    note_exact(self.session, draft.edits, info, noted_clock(info.spec), exact[path])
+                if path in floats:
+                    note_floats(self.session, draft.edits, info, steps[path], *floats[path])
                     draft.judged_times.add(info.id)
                 if validity := guards.get(path):
                     validity.guard(draft, info)

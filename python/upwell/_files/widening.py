@@ -5,14 +5,18 @@ from concurrent.futures import Executor
 from dataclasses import dataclass, replace
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from upwell._blocks import Box, in_order
 from upwell._cells import limits, sameness
 from upwell._cells.coding import Coding
+from upwell._exact_times import first_notes, were_floats
 from upwell._files.recoding import Share, coding
 from upwell._files.source import Cells, Source
+from upwell._fills import markers
 from upwell._schema import Variable
+from upwell._views.clocks import EXACT_NOTE, ROUGH_NOTE, Clock
 
 
 def _has_outside(own: Coding, cells: Cells, box: Box) -> bool:
@@ -47,8 +51,26 @@ class Widening:
         tasks = ((*given, box) for box in Cells.blocks(shape))
         return in_order(self.pool, work, tasks, self.window)
 
+    def _times(self) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+        """Those of the copy, and which of them were floats."""
+        old, whole = (
+            self.stored.schema.variables[self.path],
+            (slice(0, *self.planned.variable.shape),),
+        )
+        cells, clock = self.planned.cells.read(whole), Clock.of(old.attrs, old.dtype)
+        if not (clock and old.shape and old.dtype.kind in "iuf"):
+            return cells, np.full(cells.shape, old.dtype == np.float32)
+        clock = clock.noted(old.notes.get(ROUGH_NOTE), old.notes.get(EXACT_NOTE))
+        own = self.stored.cells[self.path].read(whole)
+        return cells, were_floats(clock, own, markers(old.attrs, old.dtype))
+
     def variable(self, steps: NDArray[Any] | None) -> Variable:
-        """With a valid range, if one must go on masking stored cells. It takes in the new steps."""
+        """As planned, with the notes and the valid range that keep the meaning of its cells."""
+        own = self._with_range(steps)
+        return replace(own, notes=first_notes(self.path, own, self._times))
+
+    def _with_range(self, steps: NDArray[Any] | None) -> Variable:
+        """It has one if that must go on masking stored cells. It takes in the new steps."""
         old, planned = self._coding(self.stored), self.planned.variable
         shape, cells = self.stored.schema.variables[self.path].shape, self.stored.cells[self.path]
         new = Coding(planned.dtype, planned.attrs)

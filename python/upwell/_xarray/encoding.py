@@ -15,6 +15,7 @@ from xarray import conventions
 from upwell import _attributes, _native
 from upwell._cells import limits
 from upwell._cells.coding import CODING_KEYS, Coding, bounds_attrs, with_bounds
+from upwell._exact_times import first_notes
 from upwell._files.packing import FACTORS
 from upwell._files.times import UNITS, duration_units
 from upwell._fills import (
@@ -281,6 +282,10 @@ def _blank_dates(dataset: xr.Dataset, variables: dict[str, xr.Variable]) -> set[
     return undecided
 
 
+def _all_alike(cells: Any, is_so: bool) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+    return np.asarray(cells), np.full(cells.shape, is_so)
+
+
 def encode_new(
     dataset: xr.Dataset,
     encoding: Mapping[str, Mapping[str, Any]],
@@ -336,6 +341,7 @@ def encode_new(
         rough = roughness(dataset.variables[name]) if counts_time(described.attrs) else None
         if rough is not None and (clock := Clock.of(described.attrs, described.dtype)):
             described.notes |= {ROUGH_NOTE: clock.roughened(rough).note}
+        described.notes = first_notes(name, described, partial(_all_alike, cells, bool(rough)))
         described.notes |= {"text": True} if is_text else {}
         described.notes |= {"any_calendar": True} if name in undecided - bounded.keys() else {}
         described.notes |= {"narrowed": True} if _is_narrowed(variable, described) else {}
