@@ -82,6 +82,11 @@ class Coding:
     @property
     def marker(self) -> Any:
         """The cell for a missing value, or None if there is none."""
+        if self.markers.size and "_Unsigned" in self.attrs and self.dtype.kind in "iu":
+            # xarray gives a `_FillValue` the other sign, but compares a `missing_value` as it is.
+            counts = unpacked({"_Unsigned": self.attrs["_Unsigned"]}, self.markers)
+            is_known = np.isin(counts, self.attrs.get("missing_value", []))
+            return next(iter(self.markers[is_known | ("_FillValue" in self.attrs)]), None)
         if self.markers.size:
             return self.markers[0]
         blank = {"f": np.nan, "c": np.nan, "M": "NaT", "m": "NaT", "S": b"", "U": ""}

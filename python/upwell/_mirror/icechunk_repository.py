@@ -98,6 +98,10 @@ class IcechunkRepository:
             with repositories.errors(self._address):
                 self._checked_tip(repositories.opened(self._address), ledger.commit)
 
+    def documents(self) -> Documents:
+        """No reader applies those of one commit to the chunks of another."""
+        return {}
+
     def surveyed(self, ledger: Ledger) -> Ledger:
         """For a recheck. Of a commit that the ledger does not describe, nothing stays."""
         self.check(Ledger())

@@ -7,7 +7,7 @@ import logging
 import math
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn
 
@@ -24,7 +24,7 @@ from upwell._mirror.directory import Directory
 from upwell._mirror.forms import Form
 from upwell._mirror.ledger import CLAIM_KEY, FOLDER, Book, Ledger, Place
 from upwell._mirror.plain_zarr import PlainZarr
-from upwell._mirror.planning import Plan, kept_arrays
+from upwell._mirror.planning import Documents, Plan, kept_arrays
 from upwell._mirror.showing import Showing
 from upwell._mirror.strays import Boxes, swept
 from upwell._mirror.texts import Texts
@@ -70,7 +70,13 @@ class Mirror:
         self._quiet_at = 0  # A version at which there was nothing to do.
 
     def _plan(
-        self, session: Session, root: Contents, old: Ledger, now: _native.LogPlace, doubted: Boxes
+        self,
+        session: Session,
+        root: Contents,
+        old: Ledger,
+        now: _native.LogPlace,
+        doubted: Boxes,
+        shown: Callable[[], Documents] = dict,
     ) -> Plan:
         """`now` must have been taken before `root` was listed."""
         if root.lone:
@@ -94,7 +100,7 @@ class Mirror:
         stale = {
             id_: [*written.get(id_, ()), *doubted.get(id_, ())] for id_ in {*written, *doubted}
         }
-        return Plan(showing, old, now, stale)
+        return Plan(showing, old, now, stale, functools.cache(shown))
 
     @contextlib.contextmanager
     def _claimed(self) -> Iterator[None]:
@@ -151,7 +157,8 @@ class Mirror:
                 self._check_still_readable(root, old)
             if not old.since:
                 note_hidden_coordinates(self._session, root)
-            if not (plan := self._plan(session, root, old, now, doubted)).is_empty():
+            plan = self._plan(session, root, old, now, doubted, self._target.documents)
+            if not plan.is_empty():
                 self._guard.check_sources(plan.touches)
                 count = self._target.update(session, plan, self._book, pool, 2 * self._workers)
                 _log.info("version %d is in %s; %d chunks changed", now.version, self._place, count)
