@@ -25,4 +25,4 @@ the cells.
 **Tests.** `HiddenNames` in `log_test`, `ReachOfHistory` in `node_test`, and `Tokens.AConditionOnAGuessedIdTellsNoName`,
 `Tokens.ARenameOpensNoEarlierSnapshot` and `Revocation.HoldsOnANodeThatIsCutOffFromTheLog` among the scenarios.
 `Secrets.AreNotRepeatedWhenGivenInPlaceOfTheirDirectory`, `ConfigFile.DoesNotRepeatASecretThatIsGivenInItsPlace`, and
-the second and third tests of `tests/cluster/test_serve.py`.
+the tests of hidden names and of an open view in `tests/cluster/test_serve.py`.

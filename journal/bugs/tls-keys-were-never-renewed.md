@@ -7,6 +7,9 @@ A tester, which was a model, found it by reading 0.7.0. One key of AES-GCM may s
 asks the peer to renew its key too. A peer of 0.7.0 does so, since that is part of TLS 1.3. So either end of a connection
 protects both directions. Every call has an answer, so no end reads for long without writing.
 
+By hand, a build that renews after every 7 records wrote and read right cells against 0.7.0, as its client and as its
+nodes.
+
 **Cost.** Two records of 27 bytes for each 64 GB or less. etcd 3.4 speaks only TLS 1.2, which cannot renew keys, but that
 traffic is small.
 

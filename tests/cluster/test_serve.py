@@ -83,6 +83,17 @@ def test_an_open_view_of_a_snapshot_ends_while_its_group_is_out_of_reach(cluster
     assert server.get(path)[0] == 200
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all callers share one set of marks")
+def test_one_users_early_read_ends_no_address_of_another(cluster, server):
+    array = cluster.connect().create_array("public/v", (2, 4), "f4", chunks=(1, 4))
+    array[0] = 1
+    admin = replace(server, token=(cluster.dir / "credentials/admin/token").read_text().strip())
+    if server.get("/zarr/public/v/c/1/0")[0] != 200:
+        pytest.fail("the step that is still to come was not served")
+    array[1] = 2
+    assert admin.get("/zarr/public/v/c/0/0")[0] == 200
+
+
 def test_an_address_gives_one_version_across_a_recovery(cluster):
     key, reader = "/zarr/public/sst/c/0/0", cluster.dir / "credentials/reader"
     cluster.run("close")
