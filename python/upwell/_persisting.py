@@ -4,6 +4,7 @@ Dask takes tasks of one name for the same, and a persisted copy keeps its origin
 original would give the copy's cells. Here the copy gets names of its own.
 """
 
+import contextlib
 import functools
 import importlib.util
 import inspect
@@ -13,22 +14,21 @@ from types import FunctionType
 from typing import Any
 
 from upwell._dask_graphs import PERSISTED_PREFIX, holds_handle
+from upwell._importing import when_imported
 
 # Begins the name of each dask array that xarray makes of a cluster's cells.
 NAME_PREFIX = "upwell-"
 
 
 def _reads_cells(layers: Mapping[Any, Any]) -> bool:
-    return any(str(name).startswith(NAME_PREFIX) for name in layers) or any(
-        layer.is_materialized() and holds_handle(layer) for layer in layers.values()
-    )
+    return any(str(name).startswith(NAME_PREFIX) for name in layers) or holds_handle(layers)
 
 
 def _same(block: Any) -> Any:
     return block
 
 
-def _renamed(collection: Any) -> Any:
+def renamed(collection: Any) -> Any:
     """The same results under new names, if they come from a cluster."""
     from dask.base import get_collection_names, replace_name_in_key
     from dask.core import flatten
@@ -58,7 +58,7 @@ def _persist(usual: Callable[..., Any], *args: Any, traverse: bool = True, **opt
     from dask.base import unpack_collections
 
     collections, repack = unpack_collections(*args, traverse=traverse)
-    return repack(usual(*map(_renamed, collections), **options))
+    return repack(usual(*map(renamed, collections), **options))
 
 
 def _forward(*args: Any, _upwell_persist: Any, **options: Any) -> Any:
@@ -81,22 +81,8 @@ def _wrap_dask() -> None:
         bound.__code__ = _forward.__code__
 
 
-@functools.cache
 def _wrap_client() -> None:
-    from distributed import Client
-
-    from upwell import _computations
-
-    _computations.install()
-    usual: Callable[..., Any] = Client.persist
-
-    @functools.wraps(usual)
-    def persist(client: Any, collections: Any, *args: Any, **options: Any) -> Any:
-        if isinstance(collections, tuple | list | set | frozenset):
-            return usual(client, [*map(_renamed, collections)], *args, **options)
-        return usual(client, _renamed(collections), *args, **options)
-
-    Client.persist = persist  # type: ignore[method-assign, assignment]
+    importlib.import_module("upwell._computations")
 
 
 def install() -> None:
@@ -104,3 +90,16 @@ def install() -> None:
     _wrap_dask()
     if importlib.util.find_spec("distributed"):
         _wrap_client()
+
+
+def _if_possible(wrap: Callable[[], None]) -> None:
+    """A dask that is too old is no matter until it is given cells, and `install` says so then."""
+    with contextlib.suppress(ImportError, AttributeError):
+        wrap()
+
+
+@functools.cache
+def watch_for_dask() -> None:
+    """Call it on connecting. Dask may get a handle without a word, as in a function's closure."""
+    when_imported("dask", functools.partial(_if_possible, _wrap_dask))
+    when_imported("distributed", functools.partial(_if_possible, _wrap_client))

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from typing import Any, ClassVar, NamedTuple
 
-from upwell import _native
+from upwell import _native, _persisting
 from upwell._viewer import Viewer
 from upwell.errors import NotFound, PermissionDenied
 
@@ -32,6 +32,7 @@ class Endpoint:
 
     def connect(self, secret: str | None = None) -> _native.Cluster:
         """`secret` is a token to show in place of the directory's."""
+        _persisting.watch_for_dask()
         timeout = timedelta(seconds=self.timeout_s)
         nodes, credentials = self.address, self.credentials
         if self.viewer:

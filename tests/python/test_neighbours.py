@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import threading
+from functools import partial
 
 import dask
 import dask.array as da
@@ -29,6 +30,14 @@ def client():
         yield client
 
 
+def from_function(read):
+    return da.map_blocks(read, chunks=((8,), (2,)), meta=np.empty((0, 0)))
+
+
+def from_cluster(cluster, name):
+    return dask.delayed(lambda clusters: clusters[0][name][:])([cluster])
+
+
 OPENINGS = [
     lambda array: xr.open_dataset(array, chunks={}),
     lambda array: xr.open_dataarray(array, chunks={}, inline_array=True) + 0,
@@ -36,6 +45,9 @@ OPENINGS = [
     lambda array: xr.open_dataarray(array, chunks={}).mean().data,
     lambda array: da.from_array(array),
     lambda array: dask.delayed(np.mean)(da.from_array(array)),
+    lambda array: from_function(partial(np.array, array)),
+    lambda array: from_function(lambda: array[:]),
+    lambda array: from_cluster(upwell.Cluster(array._session), array.name),
 ]
 
 
@@ -75,6 +87,24 @@ def test_a_computation_takes_no_blocks_from_one_that_runs(field, client, opening
         assert values(lazy.persist(optimize_graph=optimize)) == {3}
 
 
+@pytest.mark.parametrize("optimize", [False, True])
+def test_a_shuffle_takes_blocks_from_elsewhere_too(field, client, optimize):
+    joined = da.concatenate([da.zeros((8, 2), chunks=2) + 2, da.from_array(field, chunks=2)])
+    series = client.compute(joined.rechunk((16, 1), method="p2p"), optimize_graph=optimize)
+    assert series.result()[:, 1].tolist() == [2] * 8 + [1] * 8
+
+
+def test_a_call_is_not_taken_for_an_earlier_one(field, client):
+    def total(cells):
+        return float(cells.sum().compute(scheduler="sync"))
+
+    lazy = xr.open_dataarray(field, chunks={})
+    earlier = [client.submit(total, lazy), *client.map(total, [lazy])]
+    assert client.gather(earlier) == [16, 16]
+    field[:] = 3
+    assert client.gather([client.submit(total, lazy), *client.map(total, [lazy])]) == [48, 48]
+
+
 def test_what_is_persisted_beside_cells_keeps_its_name(field, client):
     plain = dask.delayed(sum)([1, 2])
     kept, cells = client.persist([plain, da.from_array(field)])
@@ -103,6 +133,25 @@ print((lazy - kept).mean().compute(), plain.sum().compute())
 def test_persist_may_be_imported_before_upwell(store, field):
     command = [sys.executable, "-c", BOUND_EARLY, store.address, field.name]
     assert subprocess.check_output(command, text=True) == "2.0 2.0\n"
+
+
+NEVER_TOKENIZED = """
+import sys, upwell
+field = upwell.connect(sys.argv[1])[sys.argv[2]]
+assert "dask" not in sys.modules
+import dask, dask.array as da, distributed
+
+with distributed.Client(n_workers=1, processes=False, dashboard_address=None):
+    lazy = da.from_array(field, name=False).mean(), dask.delayed(lambda: field[:].mean())()
+    distributed.wait(kept := dask.persist(*lazy))
+    field[:] = 3
+    print(*(one.compute() for one in (*lazy, *kept)))
+"""
+
+
+def test_cells_are_fresh_though_dask_never_asks_for_their_token(store, field):
+    command = [sys.executable, "-c", NEVER_TOKENIZED, store.address, field.name]
+    assert subprocess.check_output(command, text=True) == "3.0 3.0 1.0 1.0\n"
 
 
 def test_a_result_that_is_held_leaves_its_original_fresh(field, client):
