@@ -74,6 +74,8 @@ struct ArrayInfo {
   std::vector<Range> unwritten = {};
   std::vector<Range> superseded = {};  // Withdrawn steps that their next write will empty.
   std::vector<Range> mixed = {};  // They may hold two runs' cells, so they cannot be published.
+  // By dimension, where a late variable shows fill, since the model has gone on without it.
+  std::map<std::string, std::vector<Range>> outdated = {};
   // Withdrawn steps that were written under other `units` than it has.
   std::vector<Range> redated = {};
   // It has grown or has cells, but its last step is neither published nor wholly written.

@@ -88,14 +88,23 @@ Transaction StepStatesOf(const ArrayEntry& array, const ArrayEntry& copy) {
   }
   for (const Range& run : array.published.Ranges())
     marks.edits.emplace_back(edit::Publish{id, run.start, run.count()});
-  for (const auto& [axis, rerun] : array.steps.reruns) {
-    marks.edits.emplace_back(edit::Unpublish{id, 0, /*keep_cells=*/true, rerun.superseded.Ranges(),
-                                             rerun.mixed.Ranges(), axis});
-  }
   // A window of level 4 may have dropped steps past the array's end.
   for (const Range& run : array.dropped.Ranges()) {
     if (run.start < length)
       marks.edits.emplace_back(edit::Drop{id, run.start, std::min(run.stop, length)});
+  }
+  return marks;
+}
+
+// They come once all arrays have their cells and steps, or the log would judge those by them.
+Transaction AttemptsOf(const ArrayEntry& array, std::uint64_t copy) {
+  Transaction marks;
+  for (const auto& [axis, rerun] : array.steps.reruns) {
+    edit::Unpublish own{
+        copy, 0, /*keep_cells=*/true, rerun.superseded.Ranges(), rerun.mixed.Ranges(), axis};
+    if (rerun.asked) own.asked = rerun.asked->Ranges();
+    own.restarted_from = rerun.from;
+    marks.edits.emplace_back(std::move(own));
   }
   return marks;
 }
@@ -372,8 +381,10 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
         last.emplace_back(edit::SetAttributes{.group = group.name, .set = retention});
       UPWELL_CO_TRY(co_await Commit(client, {.edits = {group}}));
     }
+    std::vector<Transaction> attempts;
     for (const auto& array : arrays) {
       UPWELL_CO_LET(id, co_await restorer.CopyArray(*array, staged(array->spec.name)));
+      if (!array->steps.reruns.empty()) attempts.push_back(AttemptsOf(*array, id));
       if (groups.empty()) kept.array = id;
       last.emplace_back(edit::Publish{id, 0, 0});  // It fails if the array is gone.
       // A window that it shared with others, as in an ensemble, would move sooner for it alone.
@@ -384,6 +395,7 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
         last.emplace_back(edit::Retain{id, array->retained_steps, !is_alone});
       }
     }
+    for (const Transaction& marks : attempts) UPWELL_CO_TRY(co_await Commit(client, marks));
     co_return Status();
   };
   const auto put_in_place = [&]() -> Task<Status> {

@@ -45,7 +45,6 @@ def broken_rule(store, layout, moves, **options):
     return None
 
 
-@pytest.mark.xfail(raises=BrokenRuleError, strict=True, reason="see docs/known-issues.md")
 @pytest.mark.parametrize("first", [0, 20, 40])
 def test_restarts_keep_the_rules(store, first):
     for seed in range(first, first + 20):
@@ -53,7 +52,6 @@ def test_restarts_keep_the_rules(store, first):
         play(store, *draw_story(seed))
 
 
-@pytest.mark.xfail(raises=BrokenRuleError, strict=True, reason="see docs/known-issues.md")
 def test_a_restored_run_keeps_them_too(store, tmp_path):
     def command(verb, *words):
         program = Path(sys.executable).with_name("upwell")

@@ -321,8 +321,9 @@ def _cells(
     # It may have been withdrawn and written again meanwhile.
     now = query.listed(Contents.fetch, node.name, 0)
     _shown_chunk(query, now, _steps_beside(query, now), position)
-    stale = {step for one in (info, *now.arrays.values()) for step in _native.stale_steps(one)}
-    return blank(cells, info.spec, taken, [*stale])
+    for one in (info, *now.arrays.values()):
+        blank(cells, info.spec, taken, _native.stale_steps(one))
+    return cells
 
 
 def _chunk(query: Query) -> tuple[Any, str]:

@@ -146,7 +146,7 @@ def _decode(
         kept = labels.cells.get(info.id)
         if dims == [name] and info.dropped:
             cells = KeptLabels(array, kept_labels(array, info, dtype, kept))
-        elif spec.order in steps and _native.stale_steps(info):
+        elif any(dim in steps for dim in _native.stale_steps(info)):
             cells = BlankedCells(cells, info)
         elif dims == [name] and kept is not None:
             cells = KeptLabels(array, np.asarray(kept, dtype))

@@ -64,6 +64,7 @@ Status EncodeKind(const edit::SetAttributes& edit, pb::Edit& out) {
 
 Status EncodeKind(const edit::Resize& edit, pb::Edit& out) {
   out.mutable_resize()->set_array(edit.array);
+  out.mutable_resize()->set_if_there(edit.if_there);
   out.mutable_resize()->mutable_shape()->Add(edit.shape.begin(), edit.shape.end());
   return {};
 }
@@ -87,6 +88,7 @@ Status EncodeKind(const edit::Publish& edit, pb::Edit& out) {
   }
   EncodeSteps(edit.array, edit.step, stop, *out.mutable_publish());
   out.mutable_publish()->set_if_written(edit.if_written);
+  out.mutable_publish()->set_needs_write(edit.needs_write);
   return {};
 }
 
@@ -123,6 +125,14 @@ Status EncodeKind(const edit::Unpublish& edit, pb::Edit& out) {
     steps.mutable_rerun()->add_mixed(run.start);
     steps.mutable_rerun()->add_mixed(run.stop);
   }
+  if (edit.asked) {
+    auto& bounds = *steps.mutable_rerun()->mutable_asked()->mutable_bounds();
+    for (const Range& run : *edit.asked) {
+      bounds.Add(run.start);
+      bounds.Add(run.stop);
+    }
+  }
+  if (edit.restarted_from) steps.mutable_rerun()->set_from(*edit.restarted_from);
   return {};
 }
 

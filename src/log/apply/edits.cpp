@@ -7,11 +7,14 @@
 #include "base/limits.h"
 #include "base/status.h"
 #include "grid/spec.h"
+#include "log/datasets/attempts.h"
 #include "log/datasets/datasets.h"
 #include "log/datasets/level4/ending.h"
 #include "log/datasets/level4/lateness.h"
+#include "log/datasets/level7/reruns.h"
 #include "log/datasets/rerun_marks.h"
 #include "log/datasets/step_rules.h"
+#include "log/datasets/ticket_rules.h"
 #include "log/history/history_edits.h"
 #include "log/history/moments.h"
 #include "log/records/declarations.h"
@@ -105,6 +108,7 @@ class Editor {
 
   Result<EditedCatalog> Finish(const Renewal& renewal) && {
     if (result_.reverted) {  // It has seen to the rules of datasets itself.
+      UPWELL_TRY(renewal.Apply(draft_));
       UPWELL_TRY(CheckLastingSize(catalog_, state_.level, kDropGraceBytes));
       return std::move(result_);
     }
@@ -161,7 +165,16 @@ class Editor {
     return {};
   }
 
+  // A late variable that has been deleted must not fail the model's step.
+  bool IsMoot(const pb::Edit& edit) const {
+    const std::uint64_t array = edit.has_resize() ? edit.resize().array() : edit.publish().array();
+    return state_.level >= Level::kRelease08 &&
+           (edit.resize().if_there() || edit.publish().if_written()) &&
+           !catalog_.Find(ArrayId{array});
+  }
+
   Status Dispatch(const pb::Edit& edit) {
+    if (IsMoot(edit)) return {};
     switch (edit.kind_case()) {
       case pb::Edit::kCreateArray:
         return CreateArray(edit.create_array());
@@ -186,7 +199,9 @@ class Editor {
         awaiting_growth_.push_back(edit.publish());
         return {};
       case pb::Edit::kUnpublish:
-        return Unpublish(edit.unpublish());
+        return Unpublish(state_.level >= Level::kRelease08
+                             ? AlongItsRun(*state_.catalog, change_, edit.unpublish())
+                             : edit.unpublish());
       case pb::Edit::kTake:
         return draft_.Modify(edit.take().array(), [&](ArrayEntry& array) {
           if (change_.only_empties() && edit.take().start() < edit.take().stop())
@@ -516,7 +531,8 @@ class Editor {
         const int axis = MarkedAxis(array, steps);
         if (axis < 0 || axis >= array.layout->rank || steps.marked_from() < 0)
           return Error(Code::kOutOfRange, "array '{}' has no such steps", array.spec.name);
-        Remark(array, axis, [&](RerunMarks& marks) { Supersede(array, steps, marks); });
+        if (state_.level == Level::kRelease07)  // From then on, `Renewal` marks them.
+          Remark(array, axis, [&](RerunMarks& marks) { level7::Supersede(array, steps, marks); });
         if (steps.rerun().has_axis()) return Status();
       }
       if (array.settled_steps) array.settled_steps = SettledSteps(array);
@@ -700,7 +716,8 @@ Status CheckShape(Level level, const Catalog& catalog, const pb::Edit::ExpectSha
   const bool is_new_level = level >= Level::kRelease04;
   if (is_new_level && expected.has_last_withdrawal()) {
     if (array->steps.LastWithdrawal(expected.steps_stop()) <= Version{expected.last_withdrawal()})
-      return {};
+      return level >= Level::kRelease08 ? CheckTicketBasis(catalog, array, expected.basis())
+                                        : Status();
     return Error(Code::kInvalidArgument,
                  "'{}' has restarted since a part that writes or publishes it was made, so nothing "
                  "was committed; make the parts again",

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "log/apply/membership.h"
+#include "log/datasets/attempt_conversion.h"
 #include "log/datasets/level4/conversion.h"
 #include "log/state/layout_rules.h"
 #include "log/state/node_units.h"
@@ -67,6 +68,7 @@ void RaiseLevel(LogState& state, Level level) {
   if (old < Level::kRelease06 && level >= Level::kRelease06) StopRoundingExactArrays(state);
   if (old < Level::kRelease07 && level >= Level::kRelease07) FindUnits(state);
   if (old < Level::kRelease08 && level >= Level::kRelease08) ForgetFillings(state.history);
+  if (old < Level::kRelease07 && level >= Level::kRelease08) MarkWithdrawnSteps(state);
 }
 
 Status CheckKindExists(const pb::Record& record, Level level) {
