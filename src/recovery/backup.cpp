@@ -145,9 +145,13 @@ Task<Status> Publish(Runtime& runtime, Archive& destination, const Point& point,
   }
   UPWELL_CO_LET(kept, co_await ExpireMoments(runtime, destination, point.taken_at, options.keep));
   backup.moment_count = static_cast<std::size_t>(kept.moment_count) + 1;
-  // With fewer moments in sight than it may keep, all that shows another may be out of sight.
-  const Status pruned = co_await Prune(destination, point.state, kept.taken_at, kept.has_expired,
+  // If no moment has expired, all that shows one of them may be out of sight.
+  const std::string debt = fmt::format("{}upwell-unfreed", kBackupFolder);
+  if (kept.has_expired) std::ignore = co_await destination.Put(debt, {});
+  const bool frees = kept.has_expired || (co_await destination.Get(debt, 0, 1)).ok();
+  const Status pruned = co_await Prune(destination, point.state, kept.taken_at, frees,
                                        std::bind_front(&ShardCopier::Prune, &copier));
+  if (pruned.ok() && frees) std::ignore = co_await destination.Remove(debt);
   // An earlier moment that cannot be read, as in cold storage, may need any object.
   if (pruned.code() != Code::kIoError && pruned.code() != Code::kDataLoss) co_return pruned;
   backup.why_unfreed = pruned.message();
@@ -180,6 +184,11 @@ Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier,
       }));
   backup.copied_bytes = copier.copied_bytes();
   backup.attached = ListAttached(*point.catalog);
+  const MissedPieces missed(*point.catalog);
+  for (const auto& [key, piece] : point.lost) {
+    if (missed.IsOnlyInHistory(*piece))
+      backup.with_holes_in_history.insert(point.catalog->FindReadable(key.chunk)->spec.name);
+  }
   co_return backup;
 }
 
@@ -318,6 +327,10 @@ std::string ToString(const Backup& backup) {
   if (!backup.why_unfreed.empty())
     text += fmt::format("Unneeded objects are left for a later backup to free: {}.\n",
                         backup.why_unfreed);
+  for (const std::string& name : backup.with_holes_in_history) {
+    text += fmt::format(
+        "The history of '{}' lacks a write that no running node has; see `upwell lost`.\n", name);
+  }
   text += DescribeAttached("The backup does not hold", backup.attached);
   for (const std::string& line : backup.damage) text += line + ".\n";
   return text;

@@ -170,6 +170,17 @@ TEST_F(Backups, KeepTheLastMomentsWholeAndFreeTheRest) {
   EXPECT_EQ(destination.objects.size(), objects_of_one);
 }
 
+TEST_F(Backups, ARepeatFreesWhatTheLastOneCouldNot) {
+  ASSERT_TRUE(Run().ok());
+  const std::size_t objects_of_one = destination.objects.size();
+  RewriteForGood();
+  destination.undeletable = "shards/";
+  EXPECT_NE(Run({.keep = 1})->why_unfreed, "");
+  destination.undeletable.reset();
+  ASSERT_TRUE(Run().ok());
+  EXPECT_EQ(destination.objects.size(), objects_of_one);
+}
+
 TEST_F(Backups, LeaveAPlaceAloneThatOnlyLooksEmpty) {
   struct Unlisted : Archive {
     explicit Unlisted(Archive& shown) : real(shown) {}
