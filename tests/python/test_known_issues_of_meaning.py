@@ -33,14 +33,3 @@ def test_a_late_variable_that_was_computed_from_a_withdrawn_step_is_not_shown(st
     run.append({"time": 18, "sst": np.zeros(4)})
     kelvin[3] = derived
     assert opened(run).kelvin[3, 0] != 18 + 273
-
-
-@pytest.mark.parametrize("gap", ["grown", "tiles", "transaction"])
-def test_a_packing_that_is_set_later_leaves_unwritten_cells_missing(store, name, gap):
-    run, packing = store.create_group(name), {"scale_factor": 0.01, "add_offset": 280.0}
-    array = run.create_array("v", (2 if gap == "grown" else 3, 3), "i2", dims=("time", "x"))
-    with store.transaction() as change:
-        change.write(array, {"grown": np.s_[:], "tiles": np.s_[:, 0], "transaction": 0}[gap], 5)
-        change.set_attrs(array, packing)
-    run.resize(time=3)
-    assert xr.open_dataset(run, published=False).v[2, 2].isnull()

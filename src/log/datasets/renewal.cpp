@@ -4,7 +4,9 @@
 
 #include "base/limits.h"
 #include "base/status.h"
+#include "grid/coverage.h"
 #include "grid/cuts.h"
+#include "grid/packed_fill.h"
 #include "log/datasets/attempts.h"
 #include "log/datasets/level7/reruns.h"
 #include "log/datasets/step_rules.h"
@@ -52,6 +54,31 @@ Status TooLargeToEmpty(const ArrayEntry& array) {
                array.spec.name, kMaxChunksPerCommit);
 }
 
+// An array that has no way to show a cell as missing is written again only in whole steps.
+Status CheckLeavesNoGap(const ArrayEntry& array, int axis, const RangeSet& renewed,
+                        const CommittedWrite& write) {
+  std::vector<Box> boxes;
+  for (const CommittedWrite::Part& part : write.parts) {
+    if (part.array->id() == array.id() && !part.clears()) boxes.push_back(part.box);
+  }
+  if (boxes.empty()) return {};
+  ArraySpec spec = array.spec;
+  spec.attributes = array.attributes.Unpack();
+  if (!UnpacksItsFill(spec)) return {};
+  Box all;
+  for (const std::int64_t extent : spec.shape) all.push_back({0, extent});
+  const RangeSet left = renewed - CoveredSteps(all, axis, boxes);
+  for (const Box& box : boxes) {
+    if (!left.Touches(box[axis])) continue;
+    return Error(Code::kInvalidArgument,
+                 "'{}' is packed with no marker, so the cells of a withdrawn step that this "
+                 "commit empties would read as values; write that whole step in one commit, or "
+                 "unpublish with keep_cells=True",
+                 spec.name);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status TooScattered(const ArrayEntry& array) {
@@ -97,6 +124,10 @@ Result<Renewal> Renewal::Of(const LogState& state, const Catalog& after, const p
                        ? PlanAttempts(state, after, change, write)
                        : level7::PlanRenewal(state, after, change, write));
   renewal.steps_ = std::move(plan);
+  for (const auto& [place, own] : renewal.steps_) {
+    if (state.level < Level::kRelease08 || own.renewed.empty() || own.is_label) continue;
+    UPWELL_TRY(CheckLeavesNoGap(*after.Find(place.first), place.second, own.renewed, write));
+  }
   UPWELL_TRY(renewal.AddClears(*state.catalog, after, write));
   return renewal;
 }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
+#include "grid/coverage.h"
 #include "grid/cuts.h"
 
 namespace upwell {
@@ -10,21 +10,6 @@ namespace {
 
 // Writes to further steps are not counted, so those stay mixed.
 constexpr std::size_t kMaxTallies = 1024;
-
-// A fingerprint of the cells that the box has in one step, or zero if it has gaps. Those of boxes
-// add up to that of their union just if they do not overlap, whatever their order. So a step of
-// thousands of tiles takes one number.
-std::uint64_t FingerprintOfCells(const Box& box, int axis) {
-  std::uint64_t product = 1;
-  for (int dim = 0; dim < box.rank(); ++dim) {
-    const Range& range = box[dim];
-    if (dim == axis) continue;
-    if (range.step != 1 && range.count() > 1) return 0;
-    const auto edge = [dim](std::int64_t index) { return Checksum(std::to_string(index), dim); };
-    product *= edge(range.start + range.count()) - edge(range.start);
-  }
-  return product;
-}
 
 void DropIdleTallies(RerunMarks& marks) {
   std::erase_if(marks.tallies, [&](const auto& tally) {
