@@ -7,7 +7,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from mirrored import new_run, of_copy, of_source, repository, store_of
+from mirrored import new_run, of_copy, of_source, on_other_machines, repository, store_of
 from scripted_s3 import S3, refusal
 
 import upwell
@@ -220,3 +220,62 @@ def test_a_folder_that_cannot_be_read_is_not_taken_for_empty(store, name, tmp_pa
     with pytest.raises(OSError, match="the disk has failed"):
         upwell.export_files(run, target, replace=True)
     assert kept.exists()
+
+
+def overtaken(s3, monkeypatch, is_held, update, rival):
+    """The update's first such request lands once `rival` has returned, and it learns nothing."""
+    held = []
+
+    def answer(method, url, headers, body, real=s3.answer):
+        if held or is_held(method, url, body):
+            held.append((method, url, headers, body))
+            return refusal(400, "Unheard")
+        return real(method, url, headers, body)
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="Unheard"):
+        patch.setattr(s3, "answer", answer)
+        update()
+    rival()
+    s3.answer(*held[0])
+
+
+@pytest.fixture
+def mirror(store, name, s3, monkeypatch):
+    on_other_machines(monkeypatch, silent=True)
+    return lambda **options: upwell.mirror_files(store[name], URL, workers=1, **options)
+
+
+@pytest.mark.parametrize(("first", "later"), [(0.5, 1), (np.nan, 1), ("old", "new")])
+@pytest.mark.parametrize("held", ["/c/", "zarr.json"])
+def test_a_late_put_spoils_no_mirror_whose_cells_were_changed_back(
+    store, name, s3, mirror, monkeypatch, first, later, held
+):
+    array = store.create_array(f"{name}/v", 2, "U3" if first == "old" else "f4")
+
+    def change(value):
+        array[:], array.attrs["note"] = value, str(value)
+
+    def rival():
+        change(first)
+        mirror()
+
+    rival()
+    before = of_copy(store_of(URL), False)
+    change(later)
+    overtaken(s3, monkeypatch, lambda m, url, _: m == "PUT" and held in url, mirror, rival)
+    np.testing.assert_equal(of_copy(store_of(URL), False), before)
+    mirror(recheck=True)
+    assert any("/c/" in key for key in s3.objects) == (first == first)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+def test_a_late_deletion_spoils_no_mirror(store, name, s3, mirror, monkeypatch):
+    def rival():
+        array[:] = 1
+        mirror()
+
+    array = store.create_array(f"{name}/v", 2, "f4")
+    rival()
+    array[:] = np.nan
+    overtaken(s3, monkeypatch, lambda m, url, body: m == "POST" and b"/c/" in body, mirror, rival)
+    assert of_copy(store_of(URL))["v"][1].tolist() == [1, 1]

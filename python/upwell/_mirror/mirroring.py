@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import functools
+import itertools
 import logging
 import math
 import os
@@ -23,6 +24,7 @@ from upwell._interrupts import threads
 from upwell._mirror.directory import Directory
 from upwell._mirror.forms import Form
 from upwell._mirror.ledger import CLAIM_KEY, FOLDER, Book, Ledger, Place
+from upwell._mirror.pinning import Pins
 from upwell._mirror.plain_zarr import PlainZarr
 from upwell._mirror.planning import Documents, Plan, kept_arrays
 from upwell._mirror.showing import Showing
@@ -39,6 +41,7 @@ DEFAULT_WORKERS = 16
 LEAST_PAUSE_S = 0.25
 LONGEST_RETRY_PAUSE_S = 8.0
 STRAYS_PAUSE_S = 60.0  # An idle follower looks for them so often, if any may still land.
+MAX_ROUNDS = 4  # Of one update, while it changes objects that a late put could replace.
 
 _log = logging.getLogger("upwell.mirror")
 
@@ -146,10 +149,24 @@ class Mirror:
     def _update(self, recheck: bool) -> Plan:
         old = self._target.surveyed(self._book.load()) if recheck else self._book.load()
         self._target.check(old)
-        strays, doubted = None, Boxes()
-        if self._bucket:
-            strays = Announcements(self._bucket)
-            old, doubted = swept(self._bucket, old, strays.writes)
+        if not (bucket := self._bucket):
+            return self._bring_up(old, {}, recheck)
+        strays = Announcements(bucket)
+        pins = Pins(bucket, itertools.chain(*strays.unended.values()))
+        sweep = functools.partial(swept, bucket, writes=strays.writes, fill_of=pins.fill_of)
+        if recheck:
+            plan = self._bring_up(*sweep(old, keeps_fill=False), recheck)
+        else:
+            tags = pins.pinned(old)
+            for _ in range(MAX_ROUNDS):
+                plan = self._bring_up(*sweep(old, keeps_fill=True), recheck)
+                if tags == (tags := pins.pinned(old := plan.after)):
+                    break
+        strays.forget(unended_too=recheck)
+        self._strays_due_s = time.monotonic() + STRAYS_PAUSE_S if strays.unended else math.inf
+        return plan
+
+    def _bring_up(self, old: Ledger, doubted: Boxes, recheck: bool) -> Plan:
         now = _native.log_place(self._session.client)
         group = Group(self._session, Contents.fetch(self._session, self._name, 0).ref)
         with gathered(group) as (session, root), threads(self._workers) as pool:
@@ -162,9 +179,6 @@ class Mirror:
                 self._guard.check_sources(plan.touches)
                 count = self._target.update(session, plan, self._book, pool, 2 * self._workers)
                 _log.info("version %d is in %s; %d chunks changed", now.version, self._place, count)
-        if strays:
-            strays.forget(unended_too=recheck)
-            self._strays_due_s = time.monotonic() + STRAYS_PAUSE_S if strays.unended else math.inf
         return plan
 
     def update(self, recheck: bool = False) -> Plan:
