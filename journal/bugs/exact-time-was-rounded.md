@@ -27,6 +27,8 @@ Our first try noted every float64 that would be rounded, and five of 24 random s
 
 The note keeps its form. Its spans now cover all time but the runs of floats, so older clients read it rightly, and a time that anybody else writes before or after those is exact. When an array takes floats that it has not had, its stored times keep the meaning that they had. Appended files now note their floats too. A new float64 coordinate says that it has none, which tells it from one of 0.5.0.
 
+A second tester, also a model, then found two gaps. A float32 coordinate noted no exact times, so they passed for floats once it was widened. And an opened dataset carried only the note of its floats, so a copy took all its times for those. Both now keep the spans.
+
 **Cost.** An append of float32 times that are not round edits the note, and reads the stored times. Float32 times that a client of 0.7.0 appends to such a series count as exact, so a later upsert of that hour is refused or stays apart.
 
 **Open.** An exact time that is written by index, or by a rerun from C, C++ or Fortran, between two float32 times of the series still counts as a float. To close that, the note would have to list each float, and would grow without bound. In a series of an older release, an exact time that came first has the same bytes and notes as a float, so no rule can tell them apart.

@@ -115,7 +115,7 @@ def noted_clock(spec: _native.ArraySpec, attrs: Mapping[str, Any], given: Single
     if given and note is None and exact is None and dtype.kind == "f" and not is_hand_made(spec):
         own = clock.origin_ns // MICROSECOND_NS  # 0.5.0 noted nothing of its first file.
         return clock.roughened((*given, *((own, unit) for _, unit in given)))
-    return replace(clock.noted(note), exact=tuple(map(tuple, exact or ())))
+    return clock.noted(note, exact)
 
 
 def note_floats(
@@ -136,11 +136,13 @@ def note_floats(
     clock, missing = old.roughened(singles), markers(attrs, cells.dtype)
     if is_rougher := clock.note != _attributes.note(info.spec.attributes, ROUGH_NOTE):
         set_note(edits, info, ROUGH_NOTE, clock.note)
-    if clock.rough is None or not (clock.rough or clock.exact) or cells.dtype == np.float32:
+    if (own := clock.as_source(cells.dtype)) is None or not (own or clock.exact):
         return
     are_rough = are_rough | (has_drifted(clock, cells) & may_drift)
     rough = cells[are_rough & _may_be_rounded(clock, cells, missing)]
     exact = misread(clock, cells[~are_rough], missing)
+    if cells.dtype == np.float32 and not (exact.size or old.exact):  # Its type says so.
+        return
     is_open = bool(old.exact) and old.exact[-1][1] == ENDLESS_S and not is_rougher
     if is_open and clock.are_exact(exact).all() and not clock.are_exact(rough).any():
         return

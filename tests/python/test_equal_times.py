@@ -361,3 +361,22 @@ def test_a_series_of_an_older_release_keeps_its_floats_and_notes_new_ones(store,
     store[name].append({"time": ODD_DAY, "level": 7})
     days = [TEN_PAST + pd.Timedelta(days=day) for day in (1, -1, 0)]
     assert upsert_each(url, [rough(1), *days]) == [2, 7, 1, 3]
+
+
+def test_an_exact_time_stays_so_when_its_float32_coordinate_is_widened(store, name, url, tmp_path):
+    upwell.import_files(_time_file(tmp_path / "0.nc", [ODD_DAY - 1], "f4"), store, name)
+    exact = xr.Dataset({"level": ("time", [7])}, {"time": pd.to_datetime(["2027-01-05T00:11:15"])})
+    upwell.to_upwell(exact, url, append_dim="time")
+    wide = _time_file(tmp_path / "1.nc", [28129.1], "f8")
+    upwell.import_files(wide, store, name, dim="time", append=True)
+    assert upsert_each(url, [TEN_PAST - pd.Timedelta("1D"), TEN_PAST]) == [0, 7, 7, 1]
+
+
+@pytest.mark.parametrize("way", [{}, {"append_dim": "time"}, {"upsert": "time"}])
+def test_a_copy_keeps_exact_times_apart_from_floats(url, way):
+    times = [("time", np.float32([ODD_DAY - 1]), DAYS_1950), ("time", [ODD_DAY], DAYS_1950)]
+    upsert_each(f"{url}/first", times)
+    data = xr.load_dataset(f"{url}/first") + 7
+    for part in [data.isel(time=[0]), data.isel(time=[1])] if way else [data]:
+        upwell.to_upwell(part, f"{url}/copy", **way)
+    assert upsert_each(f"{url}/copy", [TEN_PAST - pd.Timedelta("1D"), TEN_PAST]) == [0, 8, 1]

@@ -44,7 +44,7 @@ from upwell._xarray.coding import (
     is_time,
     recode,
 )
-from upwell._xarray.times import roughness, time_encoding
+from upwell._xarray.times import as_given, roughness, time_encoding
 from upwell._xarray.values import MAX_LOADED_BYTES, prepared
 
 _PACKING_KEYS = (*FACTORS, *MARKER_KEYS, "_Unsigned", "dtype")
@@ -282,8 +282,8 @@ def _blank_dates(dataset: xr.Dataset, variables: dict[str, xr.Variable]) -> set[
     return undecided
 
 
-def _all_alike(cells: Any, is_so: bool) -> tuple[NDArray[Any], NDArray[np.bool_]]:
-    return np.asarray(cells), np.full(cells.shape, is_so)
+def _judged(clock: Clock, cells: Any) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+    return (counts := np.asarray(cells)), clock.were_singles(counts)
 
 
 def encode_new(
@@ -341,7 +341,8 @@ def encode_new(
         rough = roughness(dataset.variables[name]) if counts_time(described.attrs) else None
         if rough is not None and (clock := Clock.of(described.attrs, described.dtype)):
             described.notes |= {ROUGH_NOTE: clock.roughened(rough).note}
-        described.notes = first_notes(name, described, partial(_all_alike, cells, bool(rough)))
+            given_clock = as_given(clock, dataset.variables[name])
+            described.notes = first_notes(name, described, partial(_judged, given_clock, cells))
         described.notes |= {"text": True} if is_text else {}
         described.notes |= {"any_calendar": True} if name in undecided - bounded.keys() else {}
         described.notes |= {"narrowed": True} if _is_narrowed(variable, described) else {}

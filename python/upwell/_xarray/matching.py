@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -22,7 +22,7 @@ from upwell._views.clocks import (
     Singles,
     Ticks,
 )
-from upwell._xarray.times import roughness
+from upwell._xarray.times import as_given, roughness
 
 
 def _in_float32(ticks: Ticks, tick_ns: int, origin_us: int, unit_us: int) -> Ticks:
@@ -50,7 +50,11 @@ class Matcher:
 
     missing: NDArray[Any]
     clock: Clock | None  # Of the stored times. None if each time has only one cell.
-    given_rough: Singles | None = None  # New times do not get the slack of the stored ones.
+    given: Clock | None = None  # New times do not get the slack of the stored ones.
+
+    @property
+    def given_rough(self) -> Singles | None:
+        return self.given.rough if self.given else None
 
     @classmethod
     def of(cls, spec: _native.ArraySpec, attrs: Mapping[str, Any], given: xr.Variable) -> "Matcher":
@@ -60,7 +64,7 @@ class Matcher:
         if not (clock := noted_clock(spec, attrs, rough or ())):
             return cls(np.empty(0), None)
         may_differ = dtype.kind == "f" or clock.rough is not None or rough is not None
-        return cls(markers(attrs, dtype), clock if may_differ else None, rough)
+        return cls(markers(attrs, dtype), clock if may_differ else None, as_given(clock, given))
 
     def note_roughness(self, draft: Draft, info: _native.ArrayInfo) -> None:
         """Notes the floats that the new times were, for a label that is no dimension's own."""
@@ -70,9 +74,8 @@ class Matcher:
 
     def _ticks(self, stored: NDArray[Any], given: NDArray[Any]) -> list[Ticks]:
         """Those of both, or nothing."""
-        if self.clock:
-            theirs = replace(self.clock, rough=self.given_rough, exact=())
-            both = (self.clock, stored), (theirs, given)
+        if self.clock and self.given:
+            both = (self.clock, stored), (self.given, given)
             with contextlib.suppress(ValueError):  # So distant a float cannot tell seconds apart.
                 return [c.ticks(own, np.isin(own, self.missing), c.tick_ns) for c, own in both]
         return []

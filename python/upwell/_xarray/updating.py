@@ -68,14 +68,14 @@ def _as_times(
 ) -> Any:
     """A coordinate's new cells, with the stored one for each time that it has. The draft notes
     which were floats."""
-    assert matcher.clock
+    assert matcher.clock and matcher.given
     stored, given = matcher.clock.rough, matcher.given_rough
     # An append itself knows only how rough the stored times are.
-    if overwrites or stored or given is not None:
+    if overwrites or stored or given is not None or info.spec.dtype == "float32":
         cells = matcher.as_stored(Array(session, session.open_array(info)), info, cells)
         drifts = given is not None
-        own = np.asarray(cells)
-        note_floats(session, draft.edits, info, own, given, bool(given), may_drift=drifts)
+        are_rough = matcher.given.were_singles(own := np.asarray(cells))
+        note_floats(session, draft.edits, info, own, given, are_rough, may_drift=drifts)
         draft.judged_times.add(info.id)
     return cells
 
