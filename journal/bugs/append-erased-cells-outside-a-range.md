@@ -6,8 +6,8 @@
 
 **Cause.** An append copied the stored array as if it were one more file, and so masked it by its range. Conversions left limits on cells that they were not written for.
 
-**Fix.** [One module decides what a limit masks](../valid-ranges.md). Stored cells are copied unmasked, and the copy is compared before it replaces the array. An append widens the range where that is all that it needs. A file whose dimensions are in another order now also keeps its default fill missing.
+**Fix.** [One module decides what a limit masks](../valid-ranges.md). Stored cells are copied unmasked, and the copy is compared before it replaces the array. An append widens the range where that is all that it needs. So does an attach, which then reads the new cells once, since it cannot mark those that lie outside. A file whose dimensions are in another order now also keeps its default fill missing.
 
 **Cost.** An append that would make a stored cell valid is refused, where it erased that cell. A widening reads both arrays once more.
 
-**Tests.** `tests/python/test_valid_ranges.py`.
+**Tests.** `tests/python/test_valid_ranges.py`, and random codings in `test_random_codings.py`.

@@ -130,6 +130,14 @@ def nearest_outside(own: Coding, cells: NDArray[Any]) -> NDArray[Any]:
     return np.concatenate([counts[:0], *ends]).view(own.dtype)
 
 
+def valid_ends(own: Coding, cells: NDArray[Any]) -> NDArray[Any]:
+    """The least and the greatest of the valid cells, if there are any."""
+    counts = cells[~own.missing(cells)].view(own.mask.counts)
+    return np.array([counts.min(), counts.max()] if counts.size else [], counts.dtype).view(
+        own.dtype
+    )
+
+
 def check_validity(name: str, cells: NDArray[Any], own: Coding, shared: Coding) -> None:
     """Refuses cells that only one of two codings, which differ in their limits, calls valid."""
     if own.has_same_range(shared):

@@ -397,7 +397,9 @@ class Append:
             path: now[path] for path in specs if now[path].spec.shape == specs[path].shape
         }
 
-    def _range_guard(self, files: Sequence[Source], path: str, steps: Any) -> "Validity | None":
+    def _range_guard(
+        self, files: Sequence[Source], path: str, steps: Any, watch: int | None = None
+    ) -> "Validity | None":
         """It makes the array's valid range take in the new cells, if they need that."""
         info = self._infos[path]
         own = Coding(np.dtype(info.spec.dtype), cf_attrs(info.spec))
@@ -413,7 +415,9 @@ class Append:
             for key, limit in own.masking_limits.items()
         )
         is_spared = is_idle or path in self._stored.grid
-        return Validity(array, info, own.with_limits({}), steps, None, is_spared=is_spared)
+        return Validity(
+            array, info, own.with_limits({}), steps, None, is_spared=is_spared, watch=watch
+        )
 
     def _differs(
         self, info: _native.ArrayInfo, files: Sequence[Source], path: str, _: Box
@@ -505,7 +509,7 @@ class Append:
         may_repeat = not (sort and are_labelled)
 
         converted = self._converted - self._recoded.keys()
-        guards = {path: self._range_guard(files, path, steps[path]) for path in converted}
+        self._guards = {path: self._range_guard(files, path, steps[path]) for path in converted}
 
         def grow(draft: Draft) -> None:
             now = self._check_unchanged()
@@ -515,8 +519,6 @@ class Append:
                 if path in floats:
                     note_floats(self.session, draft.edits, info, steps[path], *floats[path])
                     draft.judged_times.add(info.id)
-                if validity := guards.get(path):
-                    validity.guard(draft, info)
             values = {path or next(iter(now.arrays)): cells for path, cells in steps.items()}
             runs = runs_holding(now, str(dim), values)
             append_to_all(self.session, draft, now, runs, values, may_repeat)
@@ -525,5 +527,16 @@ class Append:
 
         self._commit(steps, grow)
 
+    def _widen_ranges(self, draft: Draft) -> None:
+        """Before any other edit of those arrays, which would end the watches on them."""
+        for path, validity in self._guards.items():
+            if validity:
+                self._check_unchanged()
+                validity.guard(draft, self._infos[path])
+
     def _commit(self, steps: Mapping[str, Any], grow: Callable[[Draft], None]) -> None:
-        commit(self.session, grow)
+        def build(draft: Draft) -> None:
+            self._widen_ranges(draft)
+            grow(draft)
+
+        commit(self.session, build)

@@ -414,9 +414,14 @@ def as_read(share: Share, files: Sequence[Source], path: str) -> Share:
     return replace(share, variable=replace(share.variable, attrs=dict(read.attrs)))
 
 
-def _agree(shares: Sequence[Share]) -> bool:
+def count_alike(shares: Sequence[Share]) -> bool:
+    """Whether equal cells of theirs have equal values, though their limits may differ."""
     types = {share.variable.dtype.newbyteorder("=") for share in shares}
-    return len(types) == 1 and not _differ(shares, (*CODING_KEYS, *LIMITS))
+    return len(types) == 1 and not _differ(shares, CODING_KEYS)
+
+
+def _agree(shares: Sequence[Share]) -> bool:
+    return count_alike(shares) and not _differ(shares, LIMITS)
 
 
 def unify(pool: Executor, files: Sequence[Source], path: str, dim: str | None) -> list[Share]:

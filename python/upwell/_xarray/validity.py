@@ -58,7 +58,8 @@ def _checked(name: str, own: Coding, shared: Coding, cells: Any) -> Any:
 
 class Validity:
     """For cells that were converted from `source`. They go to `box`, or else are appended.
-    `is_spared` says that the stored range masks none of the stored cells, as those of a label."""
+    `is_spared` says that the stored range masks none of the stored cells, as those of a label.
+    `watch` is a key that the array has already, and must keep."""
 
     def __init__(
         self,
@@ -69,9 +70,11 @@ class Validity:
         box: Box | None,
         *,
         is_spared: bool = False,
+        watch: int | None = None,
     ) -> None:
+        self._is_watched = watch is not None
         self._is_spared = is_spared or _is_label(info)
-        self._array, self._box, self._key = array, box, uuid.uuid4().int >> 64 | 1
+        self._array, self._box, self._key = array, box, watch or uuid.uuid4().int >> 64 | 1
         stored, seen = _coding_of(info), None if hasattr(cells, "dask") else np.asarray(cells)
         wider = limits.widened(stored, source, seen)
         self._widens, self._planned = bool(wider), stored.with_limits(stored.limits | wider)
@@ -97,9 +100,13 @@ class Validity:
     def _check_stored(self, draft: Draft, info: _native.ArrayInfo, shared: Coding) -> bool:
         """Whether it could. The commit is then tried again if anybody changes the array meanwhile.
         A condition on the attributes would count as such a change."""
-        watch = _native.Transaction()
-        watch.watch(info.id, self._key)
-        self._array._session.writer().commit(watch)
+        if self._is_watched:
+            self._is_watched = False  # If the commit fails, that key may have gone for good.
+        else:
+            self._key = uuid.uuid4().int >> 64 | 1
+            watch = _native.Transaction()
+            watch.watch(info.id, self._key)
+            self._array._session.writer().commit(watch)
         watched = self._array._native.refresh()
         if _limits_of(watched) != _limits_of(info):
             return False
