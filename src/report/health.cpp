@@ -171,7 +171,8 @@ Health Judge(const ClusterStatus& status) {
   health.settled = two_copies && (apart || status.before_05) &&
                    status.shards_short_of_copies == 0 && by_problem.empty() &&
                    !by_state.contains("down") && !by_state.contains("unreachable");
-  health.healthy = health.safe && health.settled;
+  health.healthy =
+      health.safe && health.settled && NodesWith(status, "etcd_needs_one_rack_now").empty();
   std::vector<std::string>& says = health.sentences;
   says.push_back(Verdict(status));
   if (health.safe || status.spare_failures > 0) says.push_back(SpareFailures(status));

@@ -12,12 +12,17 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
-class WholePanel : public testing::Test, protected Court {
+// The reader hears no spare, so the others are its whole panel.
+class WholePanel : public testing::TestWithParam<int>, protected Court {
  protected:
-  WholePanel() : Court(Options(), "", 1, /*sits=*/false) { wall_clock_lead = {}; }
+  WholePanel() : Court(Options(), "", 1, /*sits=*/false, GetParam()) {
+    wall_clock_lead = {};
+    DeafenTo(spares);
+  }
 
   static NodeOptions Options() {
-    NodeOptions options = Scenario::Nodes(7);
+    NodeOptions options = Scenario::Nodes(7 + 2 * GetParam());
+    options.beside_etcd = GetParam() > 0;  // So that no node is preferred for a seat.
     options.wall_clock_lead = [] { return wall_clock_lead; };
     return options;
   }
@@ -43,8 +48,9 @@ class WholePanel : public testing::Test, protected Court {
 
   static inline Duration wall_clock_lead;
 };
+INSTANTIATE_TEST_SUITE_P(, WholePanel, EachPanel());
 
-TEST_F(WholePanel, WithAllOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWord) {
+TEST_P(WholePanel, WithAllOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWord) {
   const Box box = ChunkAwayFrom(others);
   world.Run(scenario.testbed.Flush());
   EXPECT_THAT(DeclareDead(others[0]).message(), HasSubstr("is not dead"));
@@ -68,11 +74,11 @@ TEST_F(WholePanel, WithAllOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWo
   for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
   EXPECT_EQ(scenario.Await(overwrite).message(), "");
   world.RunFor(1s);
-  EXPECT_EQ(scenario.Notaries().size(), 3);
+  EXPECT_EQ(scenario.Notaries().size(), seats());
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(WholePanel, TheReturnOfOneEndsThatWait) {
+TEST_P(WholePanel, TheReturnOfOneEndsThatWait) {
   const Box box = ChunkAwayFrom(others);
   scenario.cluster.PowerOff(*others[0], 1h);
   scenario.cluster.PowerOff(*others[1], 1h);
@@ -81,7 +87,7 @@ TEST_F(WholePanel, TheReturnOfOneEndsThatWait) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(WholePanel, SoDoesTheRebootOfTwo) {
+TEST_P(WholePanel, SoDoesTheRebootOfTwo) {
   const Box box = ChunkAwayFrom(others);
   scenario.cluster.PowerOff(*others[0], 1h);
   scenario.cluster.Reboot(*others[1], 5s);
@@ -104,7 +110,7 @@ TEST(PanelOfTwo, NeedsNoOperatorIfOneOfThemDoesNotReturnFromAPowerCut) {
 }
 
 // No note gets through.
-TEST_F(WholePanel, AWriteThatOneReaderHasSeenIsSeenByTheNext) {
+TEST_P(WholePanel, AWriteThatOneReaderHasSeenIsSeenByTheNext) {
   const Box box = ChunkOf(committer);
   User& first = scenario.AddUser("first");
   scenario.Hold(IsNote);
@@ -122,7 +128,7 @@ TEST_F(WholePanel, AWriteThatOneReaderHasSeenIsSeenByTheNext) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(WholePanel, AReplacementElsewhereDoesNotProveThatAPausedOneHasEnded) {
+TEST_P(WholePanel, AReplacementElsewhereDoesNotProveThatAPausedOneHasEnded) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   world.Run(scenario.testbed.Flush());
@@ -141,7 +147,7 @@ TEST_F(WholePanel, AReplacementElsewhereDoesNotProveThatAPausedOneHasEnded) {
   EXPECT_FALSE(write.ready()) << "so those cells were old";
 }
 
-TEST_F(WholePanel, ThoseThatAreCutOffFallSilentBeforeAnOperatorTakesThemForDead) {
+TEST_P(WholePanel, ThoseThatAreCutOffFallSilentBeforeAnOperatorTakesThemForDead) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -153,7 +159,7 @@ TEST_F(WholePanel, ThoseThatAreCutOffFallSilentBeforeAnOperatorTakesThemForDead)
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(WholePanel, AFalseWordOfAnOperatorJustAfterACutMisleadsNobody) {
+TEST_P(WholePanel, AFalseWordOfAnOperatorJustAfterACutMisleadsNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -165,7 +171,7 @@ TEST_F(WholePanel, AFalseWordOfAnOperatorJustAfterACutMisleadsNobody) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(WholePanel, SeatsWithALongerTimeoutThanTheCommittersFadeAsSoon) {
+TEST_P(WholePanel, SeatsWithALongerTimeoutThanTheCommittersFadeAsSoon) {
   NodeOptions& options = scenario.cluster.node_options();
   const NodeOptions usual = options;
   const auto restart = [&](const std::vector<Machine*>& nodes) {
@@ -176,14 +182,17 @@ TEST_F(WholePanel, SeatsWithALongerTimeoutThanTheCommittersFadeAsSoon) {
   };
   std::vector<Machine*> patient;
   for (Machine& node : scenario.cluster.machines) {
-    if (&node != committer && std::ranges::count(others, &node) == 0) patient.push_back(&node);
+    if (&node != committer && std::ranges::count(WithSpares(others), &node) == 0)
+      patient.push_back(&node);
   }
   options.failure_timeout = 60s;
   options.beside_etcd = !usual.beside_etcd;  // So they get the seats that fall vacant.
   restart(patient);
   options = usual;
-  restart(std::exchange(others, patient));
-  ASSERT_EQ(scenario.Notaries(), others);
+  restart(WithSpares(others));
+  ASSERT_EQ(scenario.Notaries(), patient);
+  others.assign(patient.begin(), patient.begin() + 3);
+  DeafenTo({patient.begin() + 3, patient.end()});
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -196,7 +205,7 @@ TEST_F(WholePanel, SeatsWithALongerTimeoutThanTheCommittersFadeAsSoon) {
 }
 
 // The clocks of two originals stand still meanwhile, and the third hears only the reader.
-TEST_F(WholePanel, AFalseWordOfACloneMisleadsNobody) {
+TEST_P(WholePanel, AFalseWordOfACloneMisleadsNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   const std::vector<Process*> paused{&reader->process, others[0]->process, others[1]->process};
@@ -208,7 +217,7 @@ TEST_F(WholePanel, AFalseWordOfACloneMisleadsNobody) {
   EXPECT_FALSE(IsThere());
 }
 
-TEST_F(WholePanel, ClonesOfMostOfItsSeatsAreNotEnough) {
+TEST_P(WholePanel, ClonesOfMostOfItsSeatsAreNotEnough) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -223,7 +232,7 @@ TEST_F(WholePanel, ClonesOfMostOfItsSeatsAreNotEnough) {
   EXPECT_FALSE(write.ready()) << "so those cells were old";
 }
 
-TEST_F(WholePanel, WordsAboutMostOfItsSeatsAreNotEnough) {
+TEST_P(WholePanel, WordsAboutMostOfItsSeatsAreNotEnough) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -240,7 +249,7 @@ TEST_F(WholePanel, WordsAboutMostOfItsSeatsAreNotEnough) {
 }
 
 // This is a known issue, so its last check is expected to fail.
-TEST_F(WholePanel, FalseWordsAboutAllWhoseClocksStandStillMisleadNobody) {
+TEST_P(WholePanel, FalseWordsAboutAllWhoseClocksStandStillMisleadNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -256,7 +265,7 @@ TEST_F(WholePanel, FalseWordsAboutAllWhoseClocksStandStillMisleadNobody) {
 }
 
 // So is this. The clones have the hardware's addresses and UUID too.
-TEST_F(WholePanel, ClonesOfWholeDisksAtTheAddressesOfMostMisleadNobody) {
+TEST_P(WholePanel, ClonesOfWholeDisksAtTheAddressesOfMostMisleadNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   const std::vector<Process*> originals{others[0]->process, others[1]->process, others[2]->process};
@@ -272,7 +281,7 @@ TEST_F(WholePanel, ClonesOfWholeDisksAtTheAddressesOfMostMisleadNobody) {
   for (Process* each : originals) each->Kill();
 }
 
-TEST_F(WholePanel, ClonesOfWholeDisksOnOtherHardwareAreNotEnough) {
+TEST_P(WholePanel, ClonesOfWholeDisksOnOtherHardwareAreNotEnough) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   const std::vector<Process*> originals{others[0]->process, others[1]->process, others[2]->process};
@@ -290,7 +299,7 @@ TEST_F(WholePanel, ClonesOfWholeDisksOnOtherHardwareAreNotEnough) {
   for (Process* each : originals) each->Kill();
 }
 
-TEST_F(WholePanel, FalseWordsAboutAllWhoseWallClocksRunOnMisleadNobody) {
+TEST_P(WholePanel, FalseWordsAboutAllWhoseWallClocksRunOnMisleadNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -304,7 +313,7 @@ TEST_F(WholePanel, FalseWordsAboutAllWhoseWallClocksRunOnMisleadNobody) {
   EXPECT_FALSE(IsThere());
 }
 
-TEST_F(WholePanel, AWallClockThatIsSetSilencesItOnlyForAMoment) {
+TEST_P(WholePanel, AWallClockThatIsSetSilencesItOnlyForAMoment) {
   wall_clock_lead += 1h;
   world.RunFor(500ms);
   Fetch(chunk);
@@ -312,7 +321,7 @@ TEST_F(WholePanel, AWallClockThatIsSetSilencesItOnlyForAMoment) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(WholePanel, ThoseThatWereTakenForDeadComeBackAndMisleadNobody) {
+TEST_P(WholePanel, ThoseThatWereTakenForDeadComeBackAndMisleadNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -327,7 +336,7 @@ TEST_F(WholePanel, ThoseThatWereTakenForDeadComeBackAndMisleadNobody) {
 }
 
 // Its seats have all been replaced, and miss the overwrite. None hears of the log.
-TEST_F(WholePanel, AnOldPanelKnowsThatItWasReplaced) {
+TEST_P(WholePanel, AnOldPanelKnowsThatItWasReplaced) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   Lag(others);

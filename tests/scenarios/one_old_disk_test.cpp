@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "client/catalog/admin.h"
 #include "client/catalog/users.h"
 #include "client/write/write.h"
 #include "node/node.h"
@@ -773,7 +774,13 @@ TEST_F(RegroupedMachines, OneThatHasGainedASecondNeedsOnlyOnePulse) {
   for (Machine& machine : cluster_.machines) Move(machine, "m0");
   LoseArchive();
   Move(cluster_.AddMachine(), "m1");
+  const auto state = [&] {
+    return scenario_.world.Run(GetStatus(scenario_.testbed.client))->nodes.back().state;
+  };
+  scenario_.world.RunFor(10s);
+  EXPECT_EQ(state(), "joining");
   ExpectCommitsToWaitForTheArchive();
+  EXPECT_EQ(state(), "up");
 }
 
 TEST_F(RegroupedMachines, ASuccessorDoesNotStandForADrainedMachineYet) {

@@ -56,6 +56,9 @@ Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus&
   margin.Hear(node, response);
   if (response.is_no_member()) status.state = "down";
   status.counters.insert(response.counters().begin(), response.counters().end());
+  const auto awaits_pulse = status.counters.find("awaits_pulse_now");
+  if (status.state == "up" && awaits_pulse != status.counters.end() && awaits_pulse->second > 0)
+    status.state = "joining";
   status.problems.assign(response.problems().begin(), response.problems().end());
   status.sweeps.assign(response.sweeps().begin(), response.sweeps().end());
   status.advice.assign(response.advice().begin(), response.advice().end());

@@ -145,8 +145,10 @@ void Margin::Report(ClusterStatus& status) const {
   if (!notaries_ || map_.level() < Level::kRelease05) return;
   if (has_hidden_host_ && !on_one_machine_) return;  // It may fail together with any other.
   const auto committer = std::ranges::find(status.nodes, true, &NodeStatus::committer);
-  if (std::string advice = AdviceOnRacks(); !advice.empty() && committer != status.nodes.end())
+  if (std::string advice = AdviceOnRacks(); !advice.empty() && committer != status.nodes.end()) {
     committer->advice.push_back(std::move(advice));
+    committer->counters["etcd_needs_one_rack_now"] = 1;
+  }
   std::tie(status.spare_failures, status.shortage) = std::min(
       {std::pair(SpareCopies(), Shortage::kCopies), std::pair(SpareMachines(), Shortage::kMachines),
        std::pair(SpareEtcdMembers(), Shortage::kEtcdMembers),

@@ -39,8 +39,23 @@ Task<> BookmarkWaits::AskWhoRunsEtcd() {
   unwitnessed_.NoteEtcdIsUpwells();
 }
 
+// Until then, commits would stop if the archive went away.
+Task<> BookmarkWaits::PulseForSecondMachine() {
+  for (;; co_await Sleep(options_.failure_timeout)) {
+    while (!log_.IsCommitter() || attendance_.unpulsed_spread() == Version{})
+      co_await log_.NextBatch();
+    pulse_.Want(attendance_.unpulsed_spread());
+  }
+}
+
+bool BookmarkWaits::IsStillJoining() const {
+  const Version spread = attendance_.unpulsed_spread();
+  return spread != Version{} && Raw(log_.self()) >= Raw(spread);
+}
+
 Task<> BookmarkWaits::Run() {
   Scope asking;
+  asking.Spawn(PulseForSecondMachine());
   asking.Spawn(AskWhoRunsEtcd());
   for (;;) {
     const Version commit = unwitnessed_.last_with_revocations();

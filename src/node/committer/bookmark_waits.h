@@ -40,9 +40,12 @@ class BookmarkWaits {
   Task<Status> AwaitEarlierCommits();
   // Whose bookmarks a commit needs, while the archive takes no pulse.
   void List(pb::Voters& voters) const;
+  // Whether this node has come with the cluster's second machine, which counts after a pulse.
+  bool IsStillJoining() const;
 
  private:
   LogBookmark::Backing Backing() const;
+  Task<> PulseForSecondMachine();
   Task<> AskWhoRunsEtcd();
   // On a site's own etcd, what those acknowledge can be lost.
   Task<> ReplaceOldCommitters();

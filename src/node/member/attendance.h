@@ -31,6 +31,11 @@ class Attendance {
   // since an older log names a node that has none.
   bool AllNodesSuffice() const;
 
+  // Where the cluster got its second machine, if no pulse has followed. Otherwise zero.
+  Version unpulsed_spread() const {
+    return log_.state().pulse < spread_at_ ? spread_at_ : Version{};
+  }
+
  private:
   struct Entry {
     Version arrived{};  // Where it was new, came back after a missed pulse, or parted from another.

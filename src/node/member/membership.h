@@ -42,6 +42,8 @@ class Membership {
   bool archive_seen() const { return archive_seen_; }
 
   NodeId id() const { return id_; }  // Nobody, until it has registered.
+  // Whether an operator has vouched for the log as far as it goes.
+  bool log_is_trusted() const { return log_.state().last_batch <= options_.trust_log_through; }
   bool stopping() const { return stopping_; }
 
  private:

@@ -82,6 +82,14 @@ TEST(Health, AHiddenHostIsNotSafeAmongSeveralMachinesButHoldsNoUpgradeUp) {
   EXPECT_TRUE(Judge(status).healthy);
 }
 
+TEST(Health, ARackWithMostOfEtcdIsNotHealthyButHoldsNoUpgradeUp) {
+  ClusterStatus status = TwoNodes();
+  status.nodes[0].counters["etcd_needs_one_rack_now"] = 1;
+  EXPECT_TRUE(Judge(status).safe);
+  EXPECT_TRUE(Judge(status).settled);
+  EXPECT_FALSE(Judge(status).healthy);
+}
+
 TEST(Health, SaysWhatItTakesForGrantedAboutHosts) {
   ClusterStatus status = TwoNodes();
   status.nodes[1].counters["unnamed_guest_now"] = 1;
