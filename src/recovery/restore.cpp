@@ -12,6 +12,7 @@
 #include "grid/reference.h"
 #include "grid/spec.h"
 #include "log/apply/level.h"
+#include "log/datasets/attempt_book.h"
 #include "log/datasets/cover.h"
 #include "log/datasets/kept.h"
 #include "log/datasets/step_rules.h"
@@ -97,12 +98,14 @@ Transaction StepStatesOf(const ArrayEntry& array, const ArrayEntry& copy) {
 }
 
 // They come once all arrays have their cells and steps, or the log would judge those by them.
-Transaction AttemptsOf(const ArrayEntry& array, std::uint64_t copy) {
+Transaction AttemptsOf(const std::shared_ptr<const ArrayEntry>& array, std::uint64_t copy,
+                       AttemptBook& book) {
   Transaction marks;
-  for (const auto& [axis, rerun] : array.steps.reruns) {
+  for (const auto& [axis, stored] : array->steps.reruns) {
+    const RerunMarks& rerun = book.SheetOf({array, axis}).marks;  // It converts older ones.
     edit::Unpublish own{
         copy, 0, /*keep_cells=*/true, rerun.superseded.Ranges(), rerun.mixed.Ranges(), axis};
-    if (rerun.asked) own.asked = rerun.asked->Ranges();
+    own.asked = rerun.asked.value_or(RangeSet()).Ranges();
     own.restarted_from = rerun.from;
     marks.edits.emplace_back(std::move(own));
   }
@@ -381,10 +384,11 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
         last.emplace_back(edit::SetAttributes{.group = group.name, .set = retention});
       UPWELL_CO_TRY(co_await Commit(client, {.edits = {group}}));
     }
+    AttemptBook book(*point.catalog, *point.catalog);
     std::vector<Transaction> attempts;
     for (const auto& array : arrays) {
       UPWELL_CO_LET(id, co_await restorer.CopyArray(*array, staged(array->spec.name)));
-      if (!array->steps.reruns.empty()) attempts.push_back(AttemptsOf(*array, id));
+      if (!array->steps.reruns.empty()) attempts.push_back(AttemptsOf(array, id, book));
       if (groups.empty()) kept.array = id;
       last.emplace_back(edit::Publish{id, 0, 0});  // It fails if the array is gone.
       // A window that it shared with others, as in an ensemble, would move sooner for it alone.

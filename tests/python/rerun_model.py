@@ -31,8 +31,6 @@ class PlainRun:
         self.dead = set()  # Rows that their next write empties.
         self.doubted = set()  # Rows that may need a whole write before they are published.
         self.freed = set()  # Rows that the window may have dropped.
-        self.kept = set()  # Rows of late variables that a correction of their step will hide.
-        self.veiled = set()  # Those that it has hidden, until they are written whole.
         self.shown = set()
         self.restarts = 0
         self.first_withdrawn = None  # Until the rerun publishes.
@@ -51,14 +49,11 @@ class PlainRun:
             self.rows.pop(row, None)
         if path in self.leaders:
             self.begun[step] = value
-            self.veiled |= {other for other in self.kept if other[1] == step}
         cells = self.rows.setdefault(row, {})
         if {*cells.values()} - {value}:
             self.doubted.add(row)
         if tile == WHOLE:
             self.doubted.discard(row)
-            self.veiled.discard(row)
-            self.kept.discard(row)
         cells |= dict.fromkeys(range(*tile), value)
         self.dead.discard(row)
         self.freed.discard(row)
@@ -68,11 +63,6 @@ class PlainRun:
         self.shown -= {*range(first, STEPS)}
         for step in range(first, STEPS):
             self.withdrawals[step] += 1
-
-    def keep(self, first):
-        self.withdraw(first)
-        late = {row for row in self.rows if row[0] not in (*self.leaders, FORCING)}
-        self.kept |= {row for row in late if row[1] >= first}
 
     def unpublish(self, first):
         self.withdraw(first)
@@ -100,7 +90,6 @@ class PlainRun:
 
     def publish(self, step):
         self.shown.add(step)
-        self.kept = {row for row in self.kept if row[1] != step}
         self.attempt[step] = self.begun[step]
         for row in self.rows:
             if row[1] == step and self.is_clean(row):

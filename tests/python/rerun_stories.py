@@ -153,9 +153,7 @@ class Player:
         """A correction of steps that are all published."""
         if self.plain.shown >= {*range(step, STEPS)}:
             self.run.unpublish(step, keep_cells=True)
-            if self.layout.forcing:
-                self.run[FORCING].unpublish(step, keep_cells=True)
-            self.plain.keep(step)
+            self.plain.withdraw(step)
 
     def write(self, path, step, tile, way):
         if path not in self.run:
@@ -275,7 +273,7 @@ class Player:
                 raise BrokenRuleError("mix", f"{path}[{step}] is {cells} in {plain.begun[step]}")
         for row in plain.rows:
             is_due = row[1] in plain.shown and plain.is_clean(row) and self.may_write(row[1])
-            if is_due and row not in plain.veiled and (owed := plain.owed(row)):
+            if is_due and (owed := plain.owed(row)):
                 cells = rows.get(row)
                 if cells is None or (cells[:, [*owed]] != [*owed.values()]).any():
                     raise BrokenRuleError("hidden", f"{row} shows {cells}, not {owed}")

@@ -137,17 +137,13 @@ def test_what_was_derived_before_the_models_write_is_hidden_and_not_lost(run, or
     assert (opened(run).late[2] == 8).all()
 
 
-@pytest.mark.parametrize("corrects", [False, True])
-def test_a_correction_hides_late_cells_until_one_is_written_and_empties_none(run, corrects):
-    array = late(run)
-    run.unpublish(3, keep_cells=True)
-    run.resize(time={"time": [18]})
-    if corrects:
-        run["sst"][3, 0] = 7
-    run.publish(3)
-    np.testing.assert_array_equal(opened(run).late[3, 0], NAN if corrects else 5)
-    array[3, 0] = 7
-    assert opened(run).late[3].values.tolist() == [7, 5, 5, 5]
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("how", ["append", "resize", "index"])
+def test_a_correction_keeps_the_late_variables_too(run, order, how):
+    late(run, order=order)
+    run.unpublish(2, keep_cells=True)
+    rerun(run, how)
+    assert (opened(run).late[2] == 5).all()
 
 
 def test_a_correction_brings_back_no_late_cells_of_an_earlier_run(run):
@@ -367,3 +363,94 @@ def test_a_time_that_the_rerun_has_passed_never_comes_back(store, name, by):
                 part.write(run["sst"], 2, 21)
                 part.publish(run, 2)
     assert opened(run).time.values.tolist() == [0, 15]
+
+
+@pytest.mark.parametrize("keeps", [False, True])
+def test_a_variable_of_another_order_unpublishes_along_its_run(store, name, keeps):
+    run = pair(store, name, "x")
+    run["salt"].unpublish(2, keep_cells=keeps)
+    run["salt"][2] = 2
+    run.publish(2)
+    assert opened(run).salt.values.tolist() == [[1] * 4, [1] * 4, [2] * 4]
+
+
+def test_a_late_variables_own_restart_ends_when_its_run_goes_on(run):
+    array = late(run)
+    array.unpublish(3)
+    add(run, 24)
+    array[3:] = 6
+    array.unpublish(4)
+    array[4, :2] = 8
+    np.testing.assert_array_equal(opened(run).late[4], [8, 8, NAN, NAN])
+
+
+def test_a_variable_that_restarts_and_comes_back_alone_takes_corrections(store, name):
+    group = store.create_group(name)
+    own, other = (group.create_array(path, (2, 4), "f4", dims=("time", "x")) for path in "ab")
+    own[:] = other[:] = 1
+    own.unpublish(0)
+    own.publish(0)
+    own[0, 0] = 7
+    other.unpublish(0)
+    other[0] = 2
+    own.publish(0), other.publish(0)
+    assert own[0].tolist() == [7, 1, 1, 1]
+
+
+def test_a_variable_that_is_brought_back_amid_a_restart_joins_it(store, name):
+    run = pair(store, name, "time")
+    run.delete("salt")
+    moment = store.history(f"{name}/salt")[0]
+    run.unpublish(1)
+    run["sst"][1] = 2
+    store.revert(f"{name}/salt", at=moment)
+    run["sst"][2] = 2
+    for step in (1, 2):
+        with refused():
+            run.publish(step)
+        run["salt"][step] = 2
+        run.publish(step)
+
+
+def test_a_step_that_is_too_large_to_empty_is_written_and_not_published_in_part(store, name):
+    heat = store.create_array(name, (1, 1100, 1000), "u1", dims=("time", "y", "x"), chunks=(1,) * 3)
+    heat[0, 0, 0] = 1
+    heat.unpublish(0)
+    heat[0, 0, 1] = 2
+    with refused("whole step"):
+        heat.publish(0)
+
+
+def test_a_step_that_its_own_commit_would_free_is_refused_beside_another_runs(store, name):
+    one, other = (new_run(store, f"{name}/{path}") for path in "ab")
+    one.retain(1), one.unpublish(1), add(one, 18), other.unpublish(3)
+    with pytest.raises(upwell.Dropped), store.transaction() as change:
+        for run, step in ((one, 1), (other, 3)):
+            change.write(run["sst"], step, 7)
+            change.publish(run, step)
+
+
+@pytest.mark.parametrize("how", ["append", "upsert"])
+def test_no_time_goes_between_those_that_a_window_has_still_to_come(store, name, url, how):
+    run = new_run(store, name, [0])
+    run.retain(1)
+    run.resize(time={"time": [6, 12]})
+    time = [np.datetime64("2027-01-06T09", "ns")]
+    data = xr.Dataset({"sst": (("time", "x"), np.ones((1, 4), "f4"))}, {"time": time})
+    with refused("stay in order"):
+        add(run, 9) if how == "append" else upwell.to_upwell(data, url, upsert="time")
+    assert not run["sst"].dropped
+
+
+def test_a_freed_step_comes_back_without_the_cells_that_a_revert_took(store, run, name):
+    run.retain(1)
+    run.unpublish(1)
+    run.attrs["mark"] = 1
+    moment = store.history(name)[0]
+    run.resize(x=8)
+    run["sst"][1] = 51
+    store.revert(name, at=moment)
+    run.unpublish(1)
+    run["sst"][1] = 60
+    run.resize(x=8)
+    np.testing.assert_array_equal(run["sst"][1], [60] * 4 + [NAN] * 4)

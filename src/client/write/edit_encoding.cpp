@@ -113,6 +113,7 @@ Status EncodeKind(const edit::Unpublish& edit, pb::Edit& out) {
   // Below level 7 no axis is looked at, so it must withdraw nothing.
   EncodeSteps(edit.array, edit.axis ? kMaxExtent : edit.step, 0, steps);
   steps.set_supersedes(!edit.keep_cells);
+  steps.set_keeps_cells(edit.keep_cells);
   if (edit.axis) {
     steps.mutable_rerun()->set_axis(*edit.axis);
     steps.set_marked_from(edit.step);

@@ -21,6 +21,16 @@ bool IsRestarting(const Series& series) {
   return marks.from || !marks.asked.value_or(marks.superseded).empty();
 }
 
+// The model's other variables that it goes by. Requires a run that is open.
+std::vector<AttemptSheet*> LeadersOf(const AttemptSheet& sheet, AttemptBook::Run& run) {
+  std::vector<AttemptSheet*> leaders = run.sheets;
+  std::erase_if(leaders, [&](const AttemptSheet* other) {
+    return other == &sheet || other->role != Role::kLeader ||
+           !run.roles.IsBesideOrAbove(sheet.id(), other->id());
+  });
+  return leaders;
+}
+
 // What it had published is of the old run wherever they have begun the new one.
 void JoinRestart(const std::vector<AttemptSheet*>& leaders, AttemptSheet& sheet) {
   RangeSet asked, withdrawn;
@@ -108,7 +118,8 @@ class Asker {
     if (given.has_asked()) return Copy(given, steps, sheet);
     restarted_.insert(call.run);
     if (sheet.role == Role::kFollower && sheet.is_ordered() && sheet.old) {
-      // What has been hidden since a correction must not come back with the run's steps.
+      // What has been hidden since an older client's restart must not come back with the run's
+      // steps.
       const RangeSet hidden =
           WithdrawnSteps(*sheet.old) - sheet.old->steps.rewritten - sheet.vouched;
       if (with_model_.contains(call.run))
@@ -139,7 +150,7 @@ class Asker {
   void Keep(const Call& call, RangeSet steps) {
     AttemptSheet& sheet = *call.sheet;
     RerunMarks& marks = sheet.marks;
-    // Only its own call vouches for a late variable. Its group's spares its cells.
+    // Only a late variable's own call brings back what an earlier rerun has outdated.
     const bool follows = sheet.role == Role::kFollower && with_model_.contains(call.run);
     if (follows) steps = steps - marks.mixed;
     if (doubted_.contains(call.run)) {  // It vouches for that step alone.
@@ -151,8 +162,9 @@ class Asker {
       marks.from.reset();
     }
     sheet.Accept(steps);
-    sheet.asked() = follows ? sheet.asked() | steps : sheet.asked() - steps;
-    if (follows || IsStaged(sheet.array->spec.name)) return;  // A copy is being given its steps.
+    sheet.asked() = sheet.asked() - steps;
+    if (follows && !call.edit.keeps_cells()) return;  // It may be an older client's restart.
+    if (IsStaged(sheet.array->spec.name)) return;     // A copy is being given its steps.
     const RangeSet& published = call.run->roles.PublishedAround(sheet.id(), after_);
     sheet.vouched = sheet.vouched | (steps - sheet.blank - published);
   }
@@ -170,22 +182,16 @@ class Asker {
     if (given.has_from()) marks.from = std::clamp<std::int64_t>(given.from(), 0, kMaxExtent);
   }
 
-  // Where the model may yet begin a new attempt.
-  RangeSet AskedAround(const AttemptSheet& sheet, AttemptBook::Run& run) const {
-    if (with_model_.contains(&run))
-      return sheet.StepsFrom(0) - run.roles.PublishedAround(sheet.id(), after_);
-    RangeSet steps;
-    for (AttemptSheet* leader : LeadersOf(sheet, run)) steps = steps | leader->asked();
-    return steps;
-  }
-
   // What a late variable withdraws by itself is outdated at once, as no write of the model will
   // come.
   void AlignFollowers(AttemptBook::Run& run) const {
+    StepsOfModel asked(run.sheets, run.roles, [](const AttemptSheet& one) { return one.asked(); });
     for (AttemptSheet* sheet : run.sheets) {
       if (sheet->role != Role::kFollower) continue;
       const RangeSet own = sheet->asked() | sheet->marks.superseded;
-      const RangeSet awaited = own.empty() ? own : own & AskedAround(*sheet, run);
+      const RangeSet awaited = with_model_.contains(&run)
+                                   ? own - run.roles.PublishedAround(sheet->id(), after_)
+                                   : own & asked.Around(*sheet);
       sheet->Outdate(sheet->asked() - awaited);
       sheet->asked() = awaited;
     }
@@ -296,17 +302,24 @@ void JoinRevertedArrays(const LogState& state, const Catalog& after, const std::
 pb::Edit::Steps AlongItsRun(const Catalog& before, const pb::Change& change,
                             pb::Edit::Steps unpublish) {
   const auto array = before.Find(ArrayId{unpublish.array()});
-  if (!array || unpublish.supersedes() || unpublish.has_rerun() || change.edits_size() != 1 ||
-      !IsVariableOfGroup(*array)) {
+  if (!array || unpublish.has_rerun() || change.edits_size() != 1 || !IsVariableOfGroup(*array))
     return unpublish;
-  }
   const CatalogTree tree(before);
+  const auto has_begun = [](const Series& one) {
+    return one.is_ordered() && (!one.array->published.empty() || one.array->withdrawn_from);
+  };
   for (int axis = 0; axis < array->layout->rank; ++axis) {
-    const bool has_restarted = array->steps.reruns.contains(axis) ||
-                               std::ranges::count(array->steps.turns, axis, &Turn::axis) > 0;
-    const auto [holder, dim] = RunRoles::KeyOf(before, {array, axis});
-    if (axis == array->layout->order_dim || !has_restarted || Cover(tree).StepsDimOf(holder) != dim)
+    const RunRoles::Key key = RunRoles::KeyOf(before, {array, axis});
+    if (axis == array->layout->order_dim || Cover(tree).StepsDimOf(key.first) != key.second)
       continue;
+    const bool keeps_over_restart =
+        !unpublish.supersedes() && (array->steps.reruns.contains(axis) ||
+                                    std::ranges::count(array->steps.turns, axis, &Turn::axis) > 0);
+    // One that publishes along its own order has steps there too.
+    if (!keeps_over_restart && (has_begun({array, array->layout->order_dim}) ||
+                                std::ranges::none_of(RunRoles(before, key).series(), has_begun))) {
+      continue;
+    }
     unpublish.mutable_rerun()->set_axis(axis);
     unpublish.set_marked_from(unpublish.start());
     break;

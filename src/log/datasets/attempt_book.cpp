@@ -57,15 +57,6 @@ Renewal::Plan AttemptBook::Finish() const {
   return plan;
 }
 
-std::vector<AttemptSheet*> LeadersOf(const AttemptSheet& sheet, AttemptBook::Run& run) {
-  std::vector<AttemptSheet*> leaders = run.sheets;
-  std::erase_if(leaders, [&](const AttemptSheet* other) {
-    return other == &sheet || other->role != RunRoles::Role::kLeader ||
-           !run.roles.IsBesideOrAbove(sheet.id(), other->id());
-  });
-  return leaders;
-}
-
 void Conclude(AttemptSheet& sheet, const RangeSet& steps) {
   if (sheet.role == RunRoles::Role::kFollower) {
     const RangeSet back = (steps & sheet.asked()) - sheet.marks.mixed;

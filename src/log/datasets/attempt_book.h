@@ -37,9 +37,6 @@ class AttemptBook {
   std::map<RunRoles::Key, Run> runs_;
 };
 
-// The model's other variables that it goes by. Requires a run that is open.
-std::vector<AttemptSheet*> LeadersOf(const AttemptSheet& sheet, AttemptBook::Run& run);
-
 // The array's member or run has published those steps, which ends their restart. A late variable's
 // cells come back with them unless the model has written since.
 void Conclude(AttemptSheet& sheet, const RangeSet& steps);

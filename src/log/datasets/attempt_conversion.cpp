@@ -14,18 +14,6 @@ RangeSet StepsUnderWay(const AttemptSheet& sheet) {
          (WithdrawnSteps(array) - array.steps.rewritten);
 }
 
-// Of the leaders that `sheet` goes by.
-template <typename Steps>
-RangeSet OfItsLeaders(const AttemptSheet& sheet, std::span<AttemptSheet* const> sheets,
-                      RunRoles& roles, const Steps& steps_of) {
-  RangeSet steps;
-  for (const AttemptSheet* other : sheets) {
-    if (other->role == RunRoles::Role::kLeader && roles.IsBesideOrAbove(sheet.id(), other->id()))
-      steps = steps | steps_of(*other);
-  }
-  return steps;
-}
-
 RangeSet StepsLeftToWrite(const AttemptSheet& sheet) {
   const RerunMarks& marks = sheet.marks;
   if (!sheet.is_of_level7) return *marks.asked;
@@ -38,15 +26,15 @@ RangeSet StepsLeftToWrite(const AttemptSheet& sheet) {
 
 void ConvertMarksOfLevel7(std::span<AttemptSheet* const> sheets, RunRoles& roles,
                           const Catalog& catalog) {
-  const auto begun = [](const AttemptSheet& leader) {
+  StepsOfModel left(sheets, roles, StepsLeftToWrite);
+  StepsOfModel begun(sheets, roles, [](const AttemptSheet& leader) {
     const RerunMarks& marks = leader.marks;
     return marks.from ? StepsUnderWay(leader) | (marks.superseded & marks.mixed) : RangeSet();
-  };
+  });
   std::vector<std::pair<AttemptSheet*, RangeSet>> awaiting;
   for (AttemptSheet* sheet : sheets) {
     if (!sheet->is_of_level7) continue;
-    awaiting.emplace_back(sheet, OfItsLeaders(*sheet, sheets, roles, StepsLeftToWrite) -
-                                     OfItsLeaders(*sheet, sheets, roles, begun) -
+    awaiting.emplace_back(sheet, left.Around(*sheet) - begun.Around(*sheet) -
                                      roles.PublishedAround(sheet->id(), catalog));
   }
   for (const auto& [sheet, open] : awaiting) {
@@ -72,10 +60,13 @@ void MarkWithdrawnSteps(LogState& state) {
     if (WithdrawnSteps(*array).empty()) continue;
     AttemptBook::Run& run = book.RunOf({array, array->layout->order_dim});
     if (!run.sheets.empty()) continue;
-    for (AttemptSheet* sheet : book.Open(run).sheets) {
+    book.Open(run);
+    StepsOfModel withdrawn_by_any(run.sheets, run.roles, withdrawn);
+    StepsOfModel rewritten_by_any(run.sheets, run.roles, rewritten);
+    for (AttemptSheet* sheet : run.sheets) {
       if (sheet->role == RunRoles::Role::kLabel) continue;
-      const RangeSet all = OfItsLeaders(*sheet, run.sheets, run.roles, withdrawn);
-      const RangeSet begun = OfItsLeaders(*sheet, run.sheets, run.roles, rewritten);
+      const RangeSet& all = withdrawn_by_any.Around(*sheet);
+      const RangeSet& begun = rewritten_by_any.Around(*sheet);
       RerunMarks marks{.asked = (sheet->is_ordered() ? withdrawn(*sheet) & all : all) - begun};
       marks.mixed = (withdrawn(*sheet) & begun) - rewritten(*sheet) - sheet->blank;
       if (marks.empty()) continue;

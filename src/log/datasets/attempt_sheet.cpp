@@ -101,4 +101,13 @@ std::optional<Renewal::Steps> AttemptSheet::Finish() const {
                         std::bind_front(MarkBySheet, std::move(done))};
 }
 
+const RangeSet& StepsOfModel::Around(const AttemptSheet& sheet) {
+  const auto [known, is_new] = by_pace_.try_emplace(roles_.PaceOf(sheet.id()));
+  for (const AttemptSheet* other : is_new ? sheets_ : sheets_.first(0)) {
+    if (other->role == RunRoles::Role::kLeader && roles_.IsBesideOrAbove(sheet.id(), other->id()))
+      known->second = known->second | steps_of_(*other);
+  }
+  return known->second;
+}
+
 }  // namespace upwell

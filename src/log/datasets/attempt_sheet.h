@@ -1,6 +1,9 @@
 // The marks of one array along its run's steps, while one change is being judged.
 #pragma once
 
+#include <functional>
+#include <map>
+#include <span>
 #include <vector>
 
 #include "log/datasets/renewal.h"
@@ -16,6 +19,7 @@ struct AttemptSheet : Series {
   // Steps that the change adds have nothing to withdraw.
   RangeSet StepsFrom(std::int64_t first) const;
   RangeSet& asked() { return *marks.asked; }
+  const RangeSet& asked() const { return *marks.asked; }
 
   // Whatever cells they have are of an earlier attempt than the one that has begun there.
   void Outdate(const RangeSet& steps);
@@ -44,6 +48,25 @@ struct AttemptSheet : Series {
   RangeSet taken;       // From a late variable that the change does not name.
   RangeSet relabelled;  // Those of them that get another time.
   std::vector<Turn> turns;
+};
+
+// Some steps of the model's variables, joined once for each member of a run. `sheets` are all of
+// the run's, and must outlive it, as must `roles`.
+class StepsOfModel {
+ public:
+  using StepsOf = std::function<RangeSet(const AttemptSheet&)>;
+
+  StepsOfModel(std::span<AttemptSheet* const> sheets, RunRoles& roles, StepsOf steps_of)
+      : sheets_(sheets), roles_(roles), steps_of_(std::move(steps_of)) {}
+
+  // Of the leaders that the array goes by, as they were when that member was first asked about.
+  const RangeSet& Around(const AttemptSheet& sheet);
+
+ private:
+  std::span<AttemptSheet* const> sheets_;
+  RunRoles& roles_;
+  StepsOf steps_of_;
+  std::map<std::string, RangeSet> by_pace_;
 };
 
 }  // namespace upwell

@@ -54,8 +54,7 @@ class AttemptJudge {
         book_.OpenRunOf(*sheet);
         if (part.clears() || sheet->role != Role::kLeader) continue;
         auto& own = begun.try_emplace({array->id(), axis}, sheet, RangeSet()).first->second;
-        if (!AddAmong(steps, sheet->asked() | sheet->freed, own.second))
-          return TooScattered(*array);
+        if (!AddAmong(steps, StepsToBegin(*sheet), own.second)) return TooScattered(*array);
       }
     }
     for (const auto& [place, own] : begun) Begin(*own.first, own.second);
@@ -103,7 +102,13 @@ class AttemptJudge {
     for (const pb::Edit& edit : change_.edits()) {
       const pb::Edit::Steps& publish = edit.publish();
       const auto array = edit.has_publish() ? after_.Find(ArrayId{publish.array()}) : nullptr;
-      if (!array || publish.if_written()) continue;
+      if (!array) continue;
+      if (publish.if_written()) {  // Its run has gone on, which ends a late variable's own restart.
+        AttemptSheet* sheet = MarkedSheet({array, array->layout->order_dim});
+        if (sheet != nullptr && array->steps.late)
+          sheet->EndRestartAt({publish.start(), publish.stop()});
+        continue;
+      }
       const RangeSet steps = RangeSet(publish.start(), publish.stop()) & array->published;
       if (!steps.empty() && (!array->steps.withdrawals.empty() || !WithdrawnBefore(*array).empty()))
         published.emplace_back(Series{array, array->layout->order_dim}, steps);
@@ -174,6 +179,14 @@ class AttemptJudge {
     sheet.Empty((sheet.freed & steps) - sheet.emptied);
   }
 
+  // A write to a step that the variable has published again is a correction.
+  static RangeSet StepsToBegin(const AttemptSheet& sheet) {
+    const bool has_published = sheet.old && sheet.is_ordered();
+    const RangeSet back =
+        has_published ? sheet.old->published - sheet.marks.superseded : RangeSet();
+    return (sheet.asked() - back) | sheet.freed;
+  }
+
   void Begin(const AttemptSheet& writer, const RangeSet& steps) {
     AttemptBook::Run& run = book_.RunOf(writer);
     RangeSet& known = begun_[{&run, ParentOf(writer.array->spec.name)}];
@@ -185,7 +198,7 @@ class AttemptJudge {
       if (is_follower && !run.roles.IsBesideOrAbove(other->id(), writer.id())) continue;
       other->Outdate(other->asked() & steps);
       // Another member's first write has yet to outdate that member's late variables.
-      if (is_follower || run.roles.HaveOnePace(other->id(), writer.id()))
+      if (is_follower || run.roles.PaceOf(other->id()) == run.roles.PaceOf(writer.id()))
         other->asked() = other->asked() - steps;
     }
   }
@@ -195,10 +208,17 @@ class AttemptJudge {
     RangeSet renewed;
     if (!AddAmong(steps, sheet.marks.superseded | sheet.freed, renewed))
       return TooScattered(*sheet.array);
-    sheet.Empty(renewed - sheet.emptied);
+    renewed = renewed - sheet.emptied;
+    if (!renewed.empty() && ChunksOfSteps(*sheet.array, sheet.axis, {0, 1}) > kMaxChunksPerCommit) {
+      // No commit could empty such a step, so its writes must cover it.
+      sheet.Outdate(renewed);
+      sheet.marks.superseded = sheet.marks.superseded - renewed;
+      renewed.Intersect(sheet.freed);
+    }
+    sheet.Empty(renewed);
     TallyWrite(part.array->shape, part.box, sheet.axis, sheet.marks);
     if (!part.clears()) {
-      sheet.writes_emptied |= !renewed.empty() || sheet.emptied.Touches(steps);
+      sheet.writes_emptied |= sheet.emptied.Touches(steps);
       sheet.written.Add(steps.start, steps.stop);
       sheet.blank.Remove(steps.start, steps.stop);
     } else if (FillsItsSteps(part, sheet.axis)) {
@@ -231,8 +251,8 @@ class AttemptJudge {
     const RerunMarks& marks = sheet.marks;
     if (sheet.is_ordered()) steps = steps - (sheet.array->dropped - sheet.emptied);
     steps.Intersect(marks.mixed);
-    if (sheet.role ==
-        Role::kFollower) {  // It vouches for old cells, unless new ones lie among them.
+    // A late variable vouches for its old cells, unless new ones lie among them.
+    if (sheet.role == Role::kFollower) {
       RangeSet tallied;
       for (const auto& [step, tally] : marks.tallies) tallied.Add(step, step + 1);
       steps.Intersect(tallied);
@@ -263,35 +283,33 @@ class AttemptJudge {
         step, name);
   }
 
-  // A correction under `keep_cells` begins no attempt, but late variables were derived before it.
-  static void SpareCorrected(const RangeSet& steps, AttemptBook::Run& run, AttemptSheet& follower) {
-    if ((steps & follower.asked()).empty()) return;
-    for (const AttemptSheet* leader : LeadersOf(follower, run)) {
-      if (!leader->old || !leader->is_ordered()) continue;
-      const RangeSet corrected =
-          (leader->old->steps.rewritten | leader->written) & steps & follower.asked();
-      follower.Outdate(corrected & follower.marks.superseded);
-      follower.asked() = follower.asked() - corrected;
-    }
-  }
-
+  // Some of the model's variables have published those steps.
   Status ConcludeRun(AttemptBook::Run& run, const RangeSet& steps) {
-    RangeSet readable;
-    for (const AttemptSheet* sheet : run.sheets) {
-      if (sheet->role == Role::kLeader && sheet->is_ordered())
-        readable = readable | (steps - (sheet->array->dropped - sheet->emptied));
+    StepsOfModel readable(run.sheets, run.roles, [&](const AttemptSheet& one) {
+      if (!one.old || !one.is_ordered()) return RangeSet();
+      return (steps & (one.old->steps.rewritten | one.written)) -
+             (one.array->dropped - one.emptied);
+    });
+    RangeSet awaited;
+    for (const AttemptSheet* one : run.sheets) {
+      if (one->role == Role::kLeader)
+        awaited =
+            awaited | (one->asked() - (one->is_ordered() ? one->array->published : RangeSet()));
     }
     for (AttemptSheet* sheet : run.sheets) {
       const RangeSet own = steps & run.roles.PublishedAround(sheet->id(), after_);
+      const RerunMarks& marks = sheet->marks;
       if (sheet->role == Role::kLeader) UPWELL_TRY(CheckIsCurrent(*sheet, own));
       sheet->EndRestartAt(own);
-      if (sheet->role == Role::kFollower) SpareCorrected(own, run, *sheet);
       Conclude(*sheet, own);
-      if (sheet->role != Role::kFollower) continue;
-      Revive(*sheet, own & readable);
+      if (sheet->role != Role::kFollower) {
+        // All that the restart covered may be back, though other variables never got that far.
+        sheet->asked() = sheet->asked() - (steps - awaited);
+        continue;
+      }
+      Revive(*sheet, own & readable.Around(*sheet));
       // Readers of 0.7.0 cannot hide a step along another axis than the order.
-      if (!sheet->is_ordered())
-        EmptyIfCheap(*sheet, own & sheet->marks.superseded & sheet->marks.mixed);
+      if (!sheet->is_ordered()) EmptyIfCheap(*sheet, own & marks.superseded & marks.mixed);
     }
     return {};
   }

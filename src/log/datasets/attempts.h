@@ -19,7 +19,7 @@ namespace upwell {
 Result<Renewal::Plan> PlanAttempts(const LogState& state, const Catalog& after,
                                    const pb::Change& change, const CommittedWrite& write);
 
-// An array that is ordered otherwise, and is told by itself to keep its cells over a restart, means
+// A variable that is ordered otherwise, and is told by itself to unpublish, mostly means
 // its run's steps. This gives the edit as its group would have made it, and any other as it is.
 pb::Edit::Steps AlongItsRun(const Catalog& before, const pb::Change& change,
                             pb::Edit::Steps unpublish);

@@ -47,11 +47,22 @@ std::vector<Box> BoxesOfSteps(const ArrayEntry& array, int axis, const RangeSet&
   return boxes;
 }
 
+// A revert that shrinks an array clears nothing in its dropped steps, and it may grow again.
+bool WidenToItsReach(ArrayEntry& array) {
+  const std::vector<std::int64_t> shape = array.spec.shape;
+  std::vector<std::int64_t> reached = ReachedShape(array);
+  if (reached.size() != shape.size()) return false;
+  reached[array.layout->order_dim] = shape[array.layout->order_dim];
+  array.spec.shape = reached;
+  return reached != shape;
+}
+
 Status TooLargeToEmpty(const ArrayEntry& array) {
-  return Error(Code::kLimitExceeded,
-               "the first write to a withdrawn step of '{}' empties that step, and one commit may "
-               "empty {} chunks; write fewer steps at once, or unpublish with keep_cells=True",
-               array.spec.name, kMaxChunksPerCommit);
+  return Error(
+      Code::kLimitExceeded,
+      "the first write to a withdrawn step of '{}' empties that step, and one commit may "
+      "empty {} chunks; write fewer steps or variables at once, or unpublish with keep_cells=True",
+      array.spec.name, kMaxChunksPerCommit);
 }
 
 // An array that has no way to show a cell as missing is written again only in whole steps.
@@ -128,13 +139,14 @@ Result<Renewal> Renewal::Of(const LogState& state, const Catalog& after, const p
     if (state.level < Level::kRelease08 || own.renewed.empty() || own.is_label) continue;
     UPWELL_TRY(CheckLeavesNoGap(*after.Find(place.first), place.second, own.renewed, write));
   }
-  UPWELL_TRY(renewal.AddClears(*state.catalog, after, write));
+  UPWELL_TRY(renewal.AddClears(state, after, write));
   return renewal;
 }
 
-Status Renewal::AddClears(const Catalog& before, const Catalog& after,
+Status Renewal::AddClears(const LogState& state, const Catalog& after,
                           const CommittedWrite& write) {
   if (empty()) return {};
+  const Catalog& before = *state.catalog;
   std::map<Place, RangeSet> filled;
   std::uint32_t number = 0;
   for (const CommittedWrite::Part& part : write.parts) {
@@ -157,13 +169,17 @@ Status Renewal::AddClears(const Catalog& before, const Catalog& after,
     const auto& [id, axis] = place;
     const auto array = after.Find(id);
     RangeSet cleared = own.is_label ? RangeSet() : own.renewed;
+    ArrayEntry reach = *array;
+    RangeSet spared = filled[place];
     if (axis == array->layout->order_dim) {
       RangeSet freed = own.renewed & array->dropped;
       AddFreedNeighbours(*array, freed);
       cleared = (cleared - before.Find(id)->steps.unwritten) | freed;
+      if (state.level >= Level::kRelease08 && !freed.empty() && WidenToItsReach(reach))
+        spared = spared - freed;
     }
-    const auto geometry = std::make_shared<const Geometry>(array->geometry());
-    for (const Box& box : BoxesOfSteps(*array, axis, cleared - filled[place])) {
+    const auto geometry = std::make_shared<const Geometry>(reach.geometry());
+    for (const Box& box : BoxesOfSteps(reach, axis, cleared - spared)) {
       const std::int64_t count = Cuts(*array->layout, box).size();
       if (count > kMaxChunksPerCommit - chunks) return TooLargeToEmpty(*array);
       chunks += count;

@@ -42,7 +42,7 @@ class Renewal {
   Status CheckSomeAreKept(const Catalog& settled) const;
 
  private:
-  Status AddClears(const Catalog& before, const Catalog& after, const CommittedWrite& write);
+  Status AddClears(const LogState& state, const Catalog& after, const CommittedWrite& write);
 
   Plan steps_;
   std::vector<CommittedWrite::Part> clears_;

@@ -74,11 +74,7 @@ void RunRoles::FindFacts() {
 }
 
 bool RunRoles::IsBesideOrAbove(ArrayId other, ArrayId array) {
-  return std::ranges::count(*FactsOf(array).paces, FactsOf(other).paces->front()) > 0;
-}
-
-bool RunRoles::HaveOnePace(ArrayId one, ArrayId other) {
-  return FactsOf(one).paces->front() == FactsOf(other).paces->front();
+  return std::ranges::count(*FactsOf(array).paces, PaceOf(other)) > 0;
 }
 
 const RangeSet& RunRoles::PublishedAround(ArrayId array, const Catalog& catalog) {

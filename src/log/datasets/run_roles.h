@@ -40,7 +40,7 @@ class RunRoles {
   // Members that share a run's steps go at their own pace. Whether the `other` lies in the same
   // member as `array`, or else around that member.
   bool IsBesideOrAbove(ArrayId other, ArrayId array);
-  bool HaveOnePace(ArrayId one, ArrayId other);
+  const std::string& PaceOf(ArrayId array) { return FactsOf(array).paces->front(); }
   // The steps that the array's member, or else its run, has published in `catalog`, which may be
   // an earlier one and must outlive it too. It agrees with log/datasets/publication.h.
   const RangeSet& PublishedAround(ArrayId array, const Catalog& catalog);
