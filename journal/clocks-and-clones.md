@@ -24,6 +24,8 @@ The same watch makes a node check the archive before it believes etcd. That narr
 A step of the clock forwards silences the notaries until their next barrier, which is about 125 ms, and costs each node one look at the archive. Each datagram reads two more clocks, which was not timed.
 A machine whose network card was changed in a power cut counts as a clone. If another seat stays away too, overwrites then need `drain --dead`.
 
+At first that also held for every seat that 0.7.0 had taken, so a power cut that brought up the new release stopped overwrites. A tester, which was a model, found it. A `home` without hardware is now accepted too.
+
 ## The check
 
 Each rule has a story in the simulator that fails without it: `WholePanel.FalseWordsAboutAllWhoseWallClocksRunOn…`, `WholePanel.ClonesOfWholeDisksOnOtherHardware…` and `OldLogAndPause.NorDoesOneWhoseWallClockAlone…`. No real hypervisor was tried.

@@ -18,7 +18,10 @@ A move from the only host to a new one looks just the same. So a member that fin
 | Take the nodes that are down to be on the new kernel | After a power cut, one moved container would join two hosts again. |
 | **Mark only the only kernel, and let its members refute that** | Built. |
 
-**Cost.** One record. If a new node is the first to register after the only host's reboot, a container that stays down passes for a second host, and writes wait until it is started or drained.
+A tester, which was a model, broke the first form twice. It marked only the registering node's former kernel, so a new node that came first after a reboot left a dead container as a second host, and all writes stopped. Now any new kernel marks the only one.
+And after `recover`, kernels did not count until their nodes had registered again, so both copies could lie on the host that started first. They now count throughout.
+
+**Cost.** One record when a cluster of one host gains a second.
 If the only host dies and its containers start on another, that still looks like a reboot. `status` then says that all are containers of one host, which is true of those that run. Until an upgrade is over, the log keeps the old rule.
 
 **Tests.** `MovedContainer.*`, which fail with the planted bug `take-move-for-reboot`.

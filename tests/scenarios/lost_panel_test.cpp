@@ -23,6 +23,7 @@ class WholePanel : public testing::TestWithParam<int>, protected Court {
   static NodeOptions Options() {
     NodeOptions options = Scenario::Nodes(7 + 2 * GetParam());
     options.beside_etcd = GetParam() > 0;  // So that no node is preferred for a seat.
+    options.hardware = "original";
     options.wall_clock_lead = [] { return wall_clock_lead; };
     return options;
   }
@@ -107,6 +108,17 @@ TEST(PanelOfTwo, NeedsNoOperatorIfOneOfThemDoesNotReturnFromAPowerCut) {
   scenario.cluster.Reboot(machines[2], 1h);
   EXPECT_EQ(scenario.Await(scenario.Write(user, scenario.whole_step)).message(), "");
   EXPECT_EQ(scenario.Finish(), "");
+}
+
+// A notary of 0.7.0 knew nothing of its hardware.
+TEST(PanelOfThree, NeedsNoOperatorIfTwoReturnFromAPowerCutWithTheNextRelease) {
+  Scenario scenario(Scenario::Nodes(3));
+  User& user = scenario.AddUser("user");
+  scenario.world.RunFor(5s);
+  scenario.cluster.node_options().hardware = "known";
+  for (Machine& machine : scenario.cluster.machines)
+    scenario.cluster.Reboot(machine, machine.index == 2 ? Duration(1h) : 1s);
+  EXPECT_EQ(scenario.Await(scenario.Write(user, scenario.whole_step)).message(), "");
 }
 
 // No note gets through.

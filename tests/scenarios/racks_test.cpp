@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "client/catalog/admin.h"
+#include "recovery/recovery.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {
@@ -149,6 +150,35 @@ TEST_F(MovedContainer, IsTheOnlyOneOnTheSecondHost) {
   EXPECT_EQ(TilesWithOne(&Machine::boot_id), 0);
   EXPECT_FALSE(scenario.world.Run(GetStatus(scenario.testbed.client))->on_one_host);
   EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST_F(MovedContainer, ANewOneThatComesFirstAfterARebootMakesNoSecondHost) {
+  Deploy("xxxxxx");
+  Stop({0, 1, 2, 3, 4, 5});
+  Machine& added = scenario.cluster.AddMachine();
+  added.shared_name = added.host;
+  for (Machine& node : scenario.cluster.machines) node.boot_id = "y";
+  scenario.cluster.node_options().trust_log_through = scenario.cluster.log.last_batch();
+  scenario.cluster.Kill(added, 0s);
+  scenario.AwaitRecord(&pb::Record::has_register_member);
+  Start({0, 1, 2, 3, 4});
+  EXPECT_EQ(Write().message(), "");
+}
+
+TEST_F(MovedContainer, ARecoveryForgetsNoHost) {
+  Deploy("xxxyyy");
+  World& world = scenario.world;
+  world.Run(scenario.testbed.Flush());
+  Stop({0, 1, 2, 3, 4, 5});
+  Cluster& cluster = scenario.cluster;
+  cluster.log.Restore({});
+  cluster.has_pulsed = false;
+  ASSERT_TRUE(world.Run(RecoverLog(world.runtime(), cluster.log, cluster.archive)).ok());
+  Start({0, 1, 2});
+  User& later = scenario.AddUser("later");
+  EXPECT_EQ(scenario.Await(scenario.Write(later, scenario.one_chunk)).code(), Code::kUnavailable);
+  Start({3});
+  EXPECT_EQ(scenario.Await(scenario.Write(later, scenario.one_chunk)).message(), "");
 }
 
 TEST_F(Racks, ContainersOfOneHostGiveOneBookmark) {

@@ -27,6 +27,10 @@ void NoteReboot(LogState& state, NodeId node, const pb::Register& request) {
   const bool checks_hosts = state.level >= Level::kRelease08 && !Sabotaged("take-move-for-reboot");
   if (checks_hosts && !MayBeNextBootOfOnlyHost(state, request.boot_id())) {
     NoteKernelRuns(state, request.boot_id());
+  } else if (checks_hosts && state.shards.front().home_owner != NodeId{}) {
+    // The first to start after a reboot may be new, or have slept through the boot before.
+    for (auto& [id, other] : state.nodes)
+      other.kernel_has_ended = !other.registration.boot_id().empty();
   } else if (!former.empty() && former != request.boot_id()) {
     for (auto& [id, other] : state.nodes)
       other.kernel_has_ended |= other.registration.boot_id() == former;
@@ -42,7 +46,9 @@ void NoteKernelRuns(LogState& state, const std::string& boot_id) {
 bool SpansKernels(const LogState& state) {
   std::set<std::string_view> kernels{""};
   for (const auto& [id, node] : state.nodes) {
-    if (!node.drained && !node.kernel_has_ended && node.member != MemberId{})
+    // A recovery leaves the nodes with no member.
+    const bool counts = node.member != MemberId{} || state.level >= Level::kRelease08;
+    if (!node.drained && !node.kernel_has_ended && counts)
       kernels.insert(node.registration.boot_id());
   }
   return kernels.size() > 2;

@@ -32,6 +32,7 @@ Task<> Notary::Open(Disk& disk) {
   if (const auto name = co_await NameOf(disk, runtime_); name.ok()) {
     directory_ = Checksum(fmt::format("{} {} {}", name->name, options_.machine, options_.dir));
     home_ = Checksum(options_.address + options_.hardware, name->stamp);
+    home_without_hardware_ = Checksum(options_.address, name->stamp);
   }
   auto serving = runtime_.datagrams().Serve(options_.listen, sizeof(NotaryDatagram),
                                             std::bind_front(&Notary::Respond, this));
@@ -109,7 +110,8 @@ Answered<NoteMethod> Notary::Note(const pb::NoteRequest& request) {
     answer.message.set_from(pb::NoteResponse::SUCCESSOR);
   } else if (directory_ != 0 && request.to().directory() == directory_) {
     answer.message.set_from(pb::NoteResponse::HEIR);
-    answer.message.set_may_be_clone(request.to().home() != 0 && request.to().home() != home_);
+    const std::uint64_t home = request.to().home();
+    answer.message.set_may_be_clone(home != 0 && home != home_ && home != home_without_hardware_);
   } else {
     co_return Error(Code::kWrongNode, "it was replaced, and what it replaced may still run");
   }

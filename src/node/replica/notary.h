@@ -61,6 +61,7 @@ class Notary {
   std::uint64_t port_ = 0;  // These three as in `pb::Notary`.
   std::uint64_t directory_ = 0;
   std::uint64_t home_ = 0;
+  std::uint64_t home_without_hardware_ = 0;  // As a notary of 0.7.0 has it.
 
   std::mutex mutex_;  // For the next three.
   Marks marks_;
