@@ -56,7 +56,9 @@ SELECTIONS = [
 ]
 
 
-@pytest.mark.parametrize("selection", SELECTIONS)
+@pytest.mark.parametrize(
+    "selection", [*SELECTIONS, {"time": POINTS, "level": 0, "y": POINTS, "x": 1}]
+)
 @pytest.mark.parametrize("kind", ["S3", "U3"])
 def test_dask_selects_from_text_that_is_stored_as_characters(
     store, name, tmp_path, kind, selection
