@@ -11,10 +11,20 @@ from typing import Any, ClassVar, NamedTuple
 
 from upwell import _native, _persisting
 from upwell._viewer import Viewer, viewer_for
-from upwell.errors import NotFound, PermissionDenied
+from upwell.errors import NotFound, PermissionDenied, Unavailable
 
 # Unpickled handles share what they opened, so that a worker does not connect for every task.
 MAX_SHARED_SESSIONS = 32
+
+
+class _Known(NamedTuple):
+    """What a connection has learned of its cluster."""
+
+    id: int
+    life: int
+    era: int
+    position: int
+    nodes: tuple[str, ...]
 
 
 @dataclass(frozen=True)
@@ -29,14 +39,26 @@ class Endpoint:
     # Tells this connection from an earlier one, to a cluster that had the same address.
     token: str = field(default_factory=lambda: uuid.uuid4().hex)
     viewer: Viewer | None = None  # If the address is an archive's.
+    known: _Known | None = field(default=None, compare=False)
 
     def connect(self, secret: str | None = None) -> _native.Cluster:
         """`secret` is a token to show in place of the directory's."""
         _persisting.watch_for_dask()
-        timeout = timedelta(seconds=self.timeout_s)
-        nodes, credentials = self.address, self.credentials
         if self.viewer:
-            nodes, credentials, secret = self.viewer.nodes, os.devnull, self.viewer.token
+            return self._connect(self.viewer.nodes, os.devnull, self.viewer.token)
+        try:
+            return self._connect(self.address, self.credentials, secret)
+        except Unavailable:
+            if self.known is None or set(self.known.nodes) <= set(self.address.split(",")):
+                raise
+            nodes = ",".join([self.address, *self.known.nodes])
+            client = self._connect(nodes, self.credentials, secret)
+            if client.known().id != self.known.id:
+                raise
+            return client
+
+    def _connect(self, nodes: str, credentials: str, secret: str | None) -> _native.Cluster:
+        timeout = timedelta(seconds=self.timeout_s)
         return _native.Cluster.connect(
             nodes, timeout, credentials, self.priority, self.read_ahead, secret
         )
@@ -136,6 +158,14 @@ class Session:
             _held.pop((self.endpoint, _Identity.of(self.snapshot)), None)
             self.snapshot.release()
 
+    def known_endpoint(self) -> Endpoint:
+        """For further connections, which then do not depend on the nodes that were named."""
+        if self.endpoint.viewer:  # Its address says all.
+            return self.endpoint
+        now = self.client.known()
+        known = _Known(now.id, now.life, now.era, now.position, tuple(now.nodes))
+        return replace(self.endpoint, known=known)
+
     @property
     def may_be_cached(self) -> bool:
         """A cache would keep a snapshot without a name from ending."""
@@ -143,7 +173,7 @@ class Session:
 
     def __reduce__(self) -> tuple[Any, ...]:
         snapshot = None if self.snapshot is None else _Identity.of(self.snapshot)
-        return _unpickle, (replace(self.endpoint, viewer=None), self.read_only, snapshot)
+        return _unpickle, (replace(self.known_endpoint(), viewer=None), self.read_only, snapshot)
 
 
 @functools.lru_cache(MAX_SHARED_SESSIONS)
@@ -164,8 +194,12 @@ def _share(endpoint: Endpoint, read_only: bool, wanted: _Identity) -> Session:
 def _reach(endpoint: Endpoint, read_only: bool, snapshot: _Identity | None) -> Session:
     endpoint = replace(endpoint, viewer=viewer_for(endpoint.address))
     if snapshot is None or snapshot.lasting:
-        return _resume(endpoint, read_only, snapshot)
-    return _share(endpoint, read_only, snapshot)
+        session = _resume(endpoint, read_only, snapshot)
+    else:
+        session = _share(endpoint, read_only, snapshot)
+    if known := endpoint.known:
+        session.client.check_is_still(known.id, known.life, known.era, known.position)
+    return session
 
 
 class Unreached(Session):
