@@ -222,7 +222,6 @@ LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, Recover
   const Version start = FirstVersionOfEra(era);
   pb::Found::Undone& undone = *state.found.add_undone();
   undone.set_life(state.found.life());
-  undone.set_era(state.found.era());
   state.found.set_era(era);
   state.found.set_life(life);
   undone.set_after(Raw(state.version));

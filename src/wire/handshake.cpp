@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "log/state/eras.h"
 
 namespace upwell {
 
@@ -25,7 +26,7 @@ Result<std::uint8_t> AgreeOnVersion(WireVersions caller, WireVersions node) {
 ClusterIdentity IdentityOf(const pb::Found& found) {
   ClusterIdentity identity{found.cluster_id(), found.life(), found.era(), found.restored_era()};
   for (const pb::Found::Undone& undone : found.undone()) {
-    if (undone.life() != 0) identity.former_lives[undone.era()] = undone.life();
+    if (undone.life() != 0) identity.former_lives[EraOf(Version{undone.after()})] = undone.life();
   }
   return identity;
 }

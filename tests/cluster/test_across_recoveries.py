@@ -32,6 +32,7 @@ def test_a_flush_does_not_vouch_for_a_write_that_a_recovery_has_undone(cluster):
     lose_etcd(cluster)
     away.rename(marker)
     recover(cluster)
+    sea[1] = 6
     with pytest.raises(DataLoss, match="recovered"):
         db.flush()
     sea[0] = 5

@@ -176,12 +176,14 @@ Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request
       co_return Error(Code::kInvalidArgument,
                       "upgrade every node before you change the number of copies");
   }
-  std::atomic<Version>& unflushed = client.view().unflushed_commit();
-  if (request.has_flush() && request.ticket() == 0) request.set_last_commit(Raw(unflushed.load()));
+  if (request.has_flush() && request.ticket() == 0) {
+    for (const Version commit : client.view().unflushed_commits())
+      request.add_last_commits(Raw(commit));
+  }
   auto answer = co_await AskCommitter<AdminMethod>(client, request, "reach the committer");
   if (answer.ok() ? answer->done() : answer.code() == Code::kDataLoss) {
-    Version answered_for{request.last_commit()};
-    unflushed.compare_exchange_strong(answered_for, Version{});
+    for (const std::uint64_t commit : request.last_commits())
+      client.view().NoteAnsweredFor(Version{commit});
   }
   UPWELL_CO_LET(response, std::move(answer));
   if (request.ticket() == 0) request.set_ticket(response.ticket());

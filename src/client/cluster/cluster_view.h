@@ -48,8 +48,10 @@ class ClusterView {
   Status NoteCatalog(Version position, Version position_when_asked);
   bool went_back() const { return went_back_; }  // Whether that has ever failed.
 
-  // The version of this process's last commit, until a flush has answered for it.
-  std::atomic<Version>& unflushed_commit() { return unflushed_commit_; }
+  // This process's last commit in each era, until a flush has answered for it.
+  void NoteCommit(Version version);
+  std::vector<Version> unflushed_commits() const;
+  void NoteAnsweredFor(Version commit);
 
   // The `DigestOfStarts` that some node has lately sent with cells. Zero before the first.
   std::atomic<std::uint64_t>& heard_starts() { return heard_starts_; }
@@ -83,6 +85,7 @@ class ClusterView {
     std::map<ArrayId, std::weak_ptr<KnownArray>> arrays;
     std::shared_ptr<const Panel> panel;
     Version catalog_position{};
+    std::map<std::uint32_t, Version> unflushed_commits;
     std::size_t sweep_arrays_at = 1;
     std::multiset<std::string> snapshots;
   };
@@ -91,7 +94,6 @@ class ClusterView {
   Guarded<State> state_;
   std::atomic<int> large_reads_ = 0;
   std::atomic<std::uint64_t> heard_starts_ = 0;
-  std::atomic<Version> unflushed_commit_{};
   std::atomic<bool> went_back_ = false;
   Holders holders_;
   RetryBudget budget_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "log/records/region_lists.h"
 
@@ -236,16 +237,25 @@ void WriteTracker::Record(LogState& state, const CommittedWrite& write) const {
     if (is_new) answer->second = AreBlankInEverySnapshot(catalog, id, steps);
     return answer->second;
   };
+  std::set<ArrayId> unfilled;
   for (std::size_t i = 0; i < write.parts.size(); ++i) {
     const CommittedWrite::Part& part = write.parts[i];
     const auto& [since, was_dense, is_dense, dense_steps] = verdicts_[i];
     const bool is_new = since > newest_moment;
     // The write that made these steps dense has recorded all of them.
-    if ((is_new && was_dense) || !MaySnapshotSee(catalog, part.array->id())) continue;
+    const ArrayId id = part.array->id();
+    if ((is_new && was_dense && !unfilled.contains(id)) || !MaySnapshotSee(catalog, id)) continue;
     const bool takes_steps = is_dense && !was_dense;
-    const Range& steps = takes_steps ? dense_steps : part.box[part.array->layout->order_dim];
-    AddRegion(EditRegions(state.history, part.array->id()),
-              is_new && are_blank(part.array->id(), steps),
+    Range steps = part.box[part.array->layout->order_dim];
+    if (takes_steps && steps != dense_steps) {
+      if (is_new && are_blank(id, dense_steps)) {
+        steps = dense_steps;
+      } else {  // A revert would have to copy them all, so further writes are recorded one by one.
+        EndFillings(state.history, id, dense_steps);
+        unfilled.insert(id);
+      }
+    }
+    AddRegion(EditRegions(state.history, id), is_new && are_blank(id, steps),
               takes_steps ? WholeSteps(*part.array, steps.start, steps.stop) : part.box,
               {state.level, write.version, newest_moment});
   }

@@ -76,9 +76,12 @@ Status CheckNothingAwaited(const LogState& state, std::optional<NodeId> from) {
       awaited, from ? fmt::format(", and node {} may have them", Raw(*from)) : "");
 }
 
-bool IsUndone(const LogState& state, std::uint64_t version) {
+bool RestsOnUndoneWork(const LogState& state, const pb::AdminRequest& request) {
   return std::ranges::any_of(state.found.undone(), [&](const pb::Found::Undone& undone) {
-    return undone.after() < version && version < undone.before();
+    const auto is_undone = [&undone](std::uint64_t version) {
+      return undone.after() < version && version < undone.before();
+    };
+    return is_undone(request.ticket()) || std::ranges::any_of(request.last_commits(), is_undone);
   });
 }
 
@@ -90,7 +93,7 @@ Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
   if (Version{request.ticket()} > log_.state().version) {
     co_return Error(Code::kInvalidArgument, "the ticket is not this cluster's; start again");
   }
-  if (IsUndone(log_.state(), request.ticket()) || IsUndone(log_.state(), request.last_commit())) {
+  if (RestsOnUndoneWork(log_.state(), request)) {
     co_return Error(Code::kDataLoss,
                     "the cluster has been recovered from its archive meanwhile, which undid the "
                     "latest changes; make them again");

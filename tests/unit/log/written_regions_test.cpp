@@ -58,6 +58,18 @@ class RandomWrites {
     }
   }
 
+  void TakeMoment() {
+    pb::Record record = log_.NewChange();
+    auto& edit = *record.mutable_change()->add_edits()->mutable_set_attributes();
+    edit.set_array(Raw(id_));
+    Encode(Attributes{{"note", std::to_string(Raw(log_.state().version))}}, edit.mutable_set());
+    log_.Accept(record);
+  }
+
+  std::vector<Box> ChangedSince(Version moment) const {
+    return RegionsSince(log_.state().history, id_, moment).changed;
+  }
+
   bool HidesAnOverwrite() const {
     const LogState& state = log_.state();
     return std::ranges::any_of(written_at_, [&](const auto& cell) {
@@ -85,14 +97,6 @@ class RandomWrites {
     return {steps, kinds.at(Below(kinds.size()))};
   }
 
-  void TakeMoment() {
-    pb::Record record = log_.NewChange();
-    auto& edit = *record.mutable_change()->add_edits()->mutable_set_attributes();
-    edit.set_array(Raw(id_));
-    Encode(Attributes{{"note", std::to_string(Raw(log_.state().version))}}, edit.mutable_set());
-    log_.Accept(record);
-  }
-
   bool ForgetsAWrite() const {
     for (const MomentPtr& moment : MomentsOf(*log_.state().catalog, "")) {
       WrittenSince since = RegionsSince(log_.state().history, id_, moment->version);
@@ -118,6 +122,16 @@ TEST(WrittenRegions, KnowEveryOverwriteAndAllThatARevertMustUndo) {
     ASSERT_FALSE(writes.hides_overwrites) << "seed " << seed;
     ASSERT_FALSE(writes.forgets_writes) << "seed " << seed;
   }
+}
+
+TEST(WrittenRegions, LeaveARevertNoStepsToCopyThatHaveNotChanged) {
+  RandomWrites writes(kNewestLevel, 0);
+  writes.Write({{{0, kSteps}, {0, 1}}});
+  writes.log().time += 2min;
+  const Version moment = writes.log().state().version;
+  writes.TakeMoment();
+  writes.Write({{{1, 2}, {1, kWidth}}});
+  EXPECT_EQ(writes.ChangedSince(moment), (std::vector<Box>{{{1, 2}, {0, kWidth}}}));
 }
 
 TEST(WrittenRegions, MissedBothAtLevel7) {
