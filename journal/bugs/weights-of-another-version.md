@@ -9,3 +9,5 @@
 **Fix.** They share them only if they are also read at one version. Otherwise the weights go by their labels, like those of any other group.
 
 **Test.** `test_weights_of_another_version_of_the_group_go_by_their_labels` in `tests/python/test_reduce_weights.py`. Its three cases failed before the fix.
+
+**Left.** A second tester took the weights from a snapshot of their array alone. That holds no coordinate, so they have no labels and go by index, like a NumPy array. To refuse them would also refuse the usual case, in which the labels have not changed, and the client cannot tell the two apart. No fix was tried. `test_weights_of_a_snapshot_of_one_array_are_not_matched_by_index` is expected to fail.

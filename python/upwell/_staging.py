@@ -109,17 +109,26 @@ class Staging:
         self._life = session.list(STAGING_GROUP, levels=0).life
         self._sample = self._group  # One of its arrays, once it has any.
 
+    def _check_life(self, listing: _native.Listing) -> None:
+        if listing.life != self._life:
+            raise Unavailable(
+                f"the cluster was recovered while {self.target!r} was being written, which may "
+                "have undone part of it; write it again"
+            )
+
+    def guard_of(self, array: Array) -> Gate:
+        """For a commit that rests on the cells which this attempt has stored in that array."""
+        gate = Gate.of(array)
+        self._check_life(self.session.list(self._sample))
+        return gate
+
     def _commit(self, build: Hook) -> None:
         """A recovery may have undone cells that this attempt counts as stored. It changes the
         version of every array's shape, so the commit cannot slip past one."""
 
         def build_in_same_life(draft: Draft) -> None:
             listing = self.session.list(self._sample)
-            if listing.life != self._life:
-                raise Unavailable(
-                    f"the cluster was recovered while {self.target!r} was being written, which may "
-                    "have undone part of it; write it again"
-                )
+            self._check_life(listing)
             for info in listing.arrays[:1]:
                 Gate(info.id, info.shape_version).guard(draft)
             build(draft)

@@ -69,3 +69,19 @@ def test_an_idle_handle_is_refused_after_a_restore_and_a_recovery(cluster, tmp_p
     recover(cluster)
     with pytest.raises(Error, match="earlier time"):
         sea[0]
+
+
+def test_blocks_are_not_copied_in_across_a_recovery(cluster, monkeypatch):
+    db, close_gate = cluster.connect(), Staging.close_gate
+    data = xr.Dataset({"u": ("x", np.ones(4))})
+    to_upwell(data, db.url("sea"))
+
+    def close_after_a_recovery(staging):
+        db.flush()
+        recover(cluster)
+        close_gate(staging)
+
+    monkeypatch.setattr(Staging, "close_gate", close_after_a_recovery)
+    with pytest.raises(Unavailable, match="was recovered"):
+        to_upwell((data + 1).chunk(x=2), db.url("sea"), region={"x": slice(4)}, atomic=False)
+    np.testing.assert_array_equal(db["sea/u"][:], 1)

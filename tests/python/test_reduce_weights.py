@@ -129,3 +129,14 @@ def test_weights_of_another_version_of_the_group_go_by_their_labels(store, name,
             pairs = {"weights": (store[name], before), "cells": (before, store[name])}
             cells, weights = pairs.get(older, (after, before))
             assert cells["sst"].reduce("mean", weights=weights["south"]) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its snapshot holds no labels")
+def test_weights_of_a_snapshot_of_one_array_are_not_matched_by_index(store, name, url):
+    data = xr.Dataset(
+        {"sst": ("lat", [1.0, 2, 3]), "south": ("lat", [1.0, 0, 0])}, {"lat": [-60, 0, 60]}
+    )
+    upwell.to_upwell(data, url)
+    with store[name]["south"].snapshot() as south:
+        upwell.to_upwell(data.sortby("lat", ascending=False), url, mode="w")
+        assert store[name]["sst"].reduce("mean", weights=south) == 1
