@@ -13,7 +13,7 @@ class LongBacklog : public testing::TestWithParam<int> {
 
   static ArraySpec ManyRows() {
     ArraySpec spec = Scenario::Tiles();
-    spec.shape = {1, 2 * kRows, 16};
+    spec.shape = {2, 2 * kRows, 16};
     return spec;
   }
   static NodeOptions RoomyDisks() {
