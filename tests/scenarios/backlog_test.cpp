@@ -1,6 +1,7 @@
 // Nodes that join shards with many unarchived commits, which they list a few at a time.
 #include <gtest/gtest.h>
 
+#include "client/catalog/admin.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {
@@ -54,8 +55,9 @@ TEST_P(LongBacklog, ANodeThatReturnsMissesNoCommitThatCameWhileItListed) {
   scenario.AwaitRecord([](const pb::Record& record) { return record.has_register_member(); });
   scenario.AwaitRecord([](const pb::Record& record) { return record.has_move(); });
   for (std::int64_t row = kEarlyRows; row < kRows; ++row) WriteRow(row);
-  scenario.AwaitWhole();
-  scenario.world.RunFor(30s);
+  scenario.world.RunFor(2min);
+  const ClusterStatus status = *scenario.world.Run(GetStatus(scenario.testbed.client));
+  EXPECT_EQ(status.shards_moving + status.shards_with_one_copy, 0);
   EXPECT_EQ(scenario.Await(scenario.Read(user, Rows(0, kRows))).message(), "");
   scenario.cluster.archive.conditions.away = false;
   EXPECT_EQ(scenario.Finish(), "");
