@@ -563,6 +563,19 @@ def test_a_follower_waits_for_a_field_that_is_written_in_bands(store, name, targ
     assert of_copy(target)["grid/mask"][1].sum() == 8
 
 
+def test_an_open_reader_fails_after_two_widenings(store, name, target):
+    def replace(dtype):
+        data = xr.Dataset({"v": (("time", "x"), np.full((600, 64), 8, dtype))})
+        upwell.to_upwell(data, store.url(name), mode="w", chunks={"time": 1})
+        upwell.mirror_files(store[name], target)
+        return xr.open_zarr(target)
+
+    outdated, _, reader = map(replace, ("i2", "f4", "f8"))
+    assert (reader.v.values == 8).all()
+    with pytest.raises(ValueError, match=r"reshape|larger than"):
+        outdated.v[0].load()
+
+
 def test_an_open_reader_never_unpacks_the_cells_of_another_packing(store, name, target):
     def replace(scale):
         attrs = {"scale_factor": np.float32(scale), "_FillValue": np.int16(-9)}
@@ -576,5 +589,5 @@ def test_an_open_reader_never_unpacks_the_cells_of_another_packing(store, name, 
     replace(4)
     assert (reader.v.values == 32).all()
     for own in outdated:
-        with pytest.raises(ValueError, match="reshape"):
+        with pytest.raises(ValueError, match=r"reshape|larger than"):
             own.v.load()

@@ -45,14 +45,15 @@ def broken_rule(store, layout, moves, **options):
     return None
 
 
-@pytest.mark.parametrize("first", [0, 20, 40])
+@pytest.mark.parametrize("first", range(0, 60, 4))
 def test_restarts_keep_the_rules(store, first):
-    for seed in range(first, first + 20):
+    for seed in range(first, first + 4):
         print("seed", seed)
         play(store, *draw_story(seed))
 
 
-def test_a_restored_run_keeps_them_too(store, tmp_path):
+@pytest.mark.parametrize("seed", range(8))
+def test_a_restored_run_keeps_them_too(store, tmp_path, seed):
     def command(verb, *words):
         program = Path(sys.executable).with_name("upwell")
         words = [program, verb, tmp_path / "backup", *words, "--cluster", store.address]
@@ -63,9 +64,7 @@ def test_a_restored_run_keeps_them_too(store, tmp_path):
         store.delete(name)
         command("restore", name)
 
-    for seed in range(8):
-        print("seed", seed)
-        play(store, *draw_story(seed, restores=True), restore)
+    play(store, *draw_story(seed, restores=True), restore)
 
 
 class KeepsOldCells(Player):

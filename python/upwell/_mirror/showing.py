@@ -62,8 +62,8 @@ class Shown:
         whole = [at for at, n in enumerate(chunks) if n >= self.shape[at] and at not in self.runs]
         axis, is_alike = (whole or range(len(chunks)))[-1], _meaning(old) == _meaning(form)
         sizes = range(chunks[axis], chunks[axis] + MAX_SIZES) if whole or not is_alike else ()
-        if any(theirs == [*chunks[:axis], n, *chunks[axis + 1 :]] for n in sizes):
-            chunks = [*theirs]  # So that no size comes round again soon.
+        if len(theirs) == len(chunks) and theirs[axis] in sizes:
+            chunks[axis] = theirs[axis]  # So that no size comes round again soon.
         if is_alike:
             chunks[axis] += chunks != theirs and math.prod(chunks) == math.prod(theirs)
             return chunks
