@@ -104,3 +104,16 @@ def test_a_variable_that_joins_a_run_of_another_order_is_late(store, name):
     with contextlib.suppress(ValueError):
         add(run, 24)
     assert run.latest() == 4
+
+
+def test_a_member_that_shares_its_time_restarts_its_inner_groups(store, name):
+    ensemble, paths = store.create_group(name), ("m0/sst", "m0/ice/area")
+    ensemble.create_array("time", 0, "i8", dims="time")
+    ensemble.set_members("m*")
+    for path in paths:
+        ensemble.create_array(path, (0, 4), "f4", dims=("time", "x"))
+    for hour in (0, 6):
+        ensemble.append({"time": hour} | dict.fromkeys(paths, np.ones(4)))
+    ensemble["m0"].unpublish(1)
+    ensemble["m0/ice/area"][1, :2] = 2
+    assert 1 not in ensemble["m0/ice/area"][1]

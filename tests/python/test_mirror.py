@@ -565,8 +565,9 @@ def test_a_follower_waits_for_a_field_that_is_written_in_bands(store, name, targ
 
 def test_an_open_reader_fails_after_two_widenings(store, name, target):
     def replace(dtype):
-        data = xr.Dataset({"v": (("time", "x"), np.full((600, 64), 8, dtype))})
-        upwell.to_upwell(data, store.url(name), mode="w", chunks={"time": 1})
+        data = xr.Dataset({"v": (("time", "x"), np.full((1, 64), 8, dtype))})
+        chunks = {"time": (64 << 10) // data.v.nbytes}
+        upwell.to_upwell(data, store.url(name), mode="w", chunks=chunks)
         upwell.mirror_files(store[name], target)
         return xr.open_zarr(target)
 

@@ -353,3 +353,10 @@ def test_a_restart_that_is_under_way_goes_on_in_the_copy(store, name, backup):
     np.testing.assert_array_equal(data.across, [[2, np.nan]] * 2)
     np.testing.assert_array_equal(data.late[:, 0], [5, np.nan])
     store.delete(f"{name}-copy")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its copy has a longer name")
+def test_a_name_of_nearly_the_longest_length_is_restored(store, name, backup):
+    path = "/".join([name, *["n" * 200] * 5])[:1020]
+    store.create_array(path, 1, "i4")
+    assert backup()(name, f"{name[:-1]}x") == ""
