@@ -57,3 +57,4 @@ A leader's entry keeps 32 bytes for each of its last eight turns. No speed was m
 - **A late variable that the model writes before its other variables** is hidden in a step that was withdrawn. An analyst who derives it from the old step sends the same requests, and 0.7.0 showed those cells after a `resize`.
 - **A group's `unpublish` still names each late variable.** So it fails if one is deleted meanwhile, and misses one that is made meanwhile. One that the model's user may read and not write refuses all its calls. The log should extend those edits to the run itself. There was no time to try that.
 - **A coordinate that was added late** shows fill after a restart, since readers go by the flag `late`. And a variable that is added to a run with none of the steps' order is not late. 0.7.0 has both, and no fix was tried.
+- **A member that shares its ensemble's `time`** leaves its inner groups out of its own `unpublish` and `publish`. By reading, a group that holds no coordinate covers only its own arrays. 0.7.0 has it too, and no fix was tried.

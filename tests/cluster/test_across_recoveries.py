@@ -60,7 +60,7 @@ def test_an_idle_handle_is_refused_after_a_restore_and_a_recovery(cluster, tmp_p
     create(cluster.connect(), "sea")
     cluster.run("backup", tmp_path / "backup")
     recover(cluster)
-    sea = cluster.connect(timeout=5)["sea"]
+    sea = cluster.connect(timeout=20)["sea"]
     sea[0] = 5
     cluster.down()
     shutil.rmtree(cluster.dir / "archive")

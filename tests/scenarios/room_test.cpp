@@ -471,6 +471,7 @@ TEST_P(SharedPacks, AreNotHeldByARecoveryOnceMoved) {
   Recover();
   Start();
   ExpectSteps("sea", "22211");
+  EXPECT_THAT(Flush(), HasSubstr("undid the latest changes"));
   Delete("sea");
   Purge("sea");
   ASSERT_EQ(Flush(), "");
