@@ -16,3 +16,5 @@
 **Left.** The mirror remembers nothing of an array that it has deleted in an earlier update, a scalar has no chunks to change, and an array whose attributes are edited in place keeps its chunks. There an open reader still applies the attributes that it has. Icechunk has no such case.
 
 **Test.** `test_an_open_reader_never_unpacks_the_cells_of_another_packing`.
+
+**A second tester** widened an array twice. The third array's chunks had half the steps, fell back to the usual width, and so had just the bytes of the first. A raised size is now kept whatever the other axes do. `test_an_open_reader_fails_after_two_widenings` shows it.

@@ -58,3 +58,4 @@ The reader saw no fixed port in the new tests, and no fixed sleep that a result 
 - The strict test of a large source was taken out again. It stays in 300e89dd until its chance failure has been traced.
 - The idle handle has 20 s.
 - After this reading, `SharedPacks.AreNotHeldByARecoveryOnceMoved` gained one check: its first flush after the recovery must now name the undone write.
+- `full_archive_is_not_freed_behind_a_backlog` failed in its set-up in 4 of 4 runs on a busy machine, whose output was not kept, and in 0 of 5 on a calm one. That is not traced, so its mark still accepts a failed set-up, as in 0.7.0.
