@@ -60,3 +60,4 @@ The reader saw no fixed port in the new tests, and no fixed sleep that a result 
 - After this reading, `SharedPacks.AreNotHeldByARecoveryOnceMoved` gained one check: its first flush after the recovery must now name the undone write.
 - `full_archive_is_not_freed_behind_a_backlog` failed in its set-up in 4 of 4 runs on a busy machine, whose output was not kept, and in 0 of 5 on a calm one. That is not traced, so its mark still accepts a failed set-up, as in 0.7.0.
 - `test_an_attached_dataset_is_restored_with_its_writes` once got the attached cells where it expected `DataLoss`, at a load of 300. We infer the cause that [the large source](../chance-failures.md) had: a node saw the change before `evict`, and kept its last copy. It now empties the caches before the change too. Its checks are the same, and no second reader has seen this.
+- `test_tickets_go_stale_unless_they_are_held` once committed its forgotten ticket, at a load of 390 with a third of the time stolen. We infer that the starved committer had not yet expired it when the hold began. The test now waits until a later ticket is stale, for up to a minute, where it slept for 5 s. That allows a slower expiry, and no second reader has seen it.
