@@ -19,6 +19,8 @@ def excuses(stage: str) -> list[str]:
     words = list(NEVER_INSTALLED)
     if stage != "newest":  # Python 3.11 holds the other stages at zarr 3.1.
         words.append("zarr is too old")
+    if stage != "dataframes":
+        words.append("pyarrow")
     if os.environ.get("UPWELL_PACKAGES") == "conda":
         rows = re.findall(r"^(?:test|newer) +(\S+) +-$", DEPENDENCIES.read_text(), re.MULTILINE)
         words += [re.split("[-,]", names)[0] for names in rows if "etcd" not in names]
@@ -28,6 +30,8 @@ def excuses(stage: str) -> list[str]:
         words.append("root")
     if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode != 0:
         words.append("namespaces")
+    if subprocess.run(["unshare", "-m", "/sbin/losetup", "--find"], capture_output=True).returncode:
+        words.append("loop device")
     return words
 
 

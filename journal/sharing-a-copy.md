@@ -16,5 +16,6 @@ The new tip is also synced before it takes its place, which Icechunk does not do
 **Icechunk 2.** The mirror's tests pass with 1.1.22 and with 2.6.1, whose format differs in the tip's file and its backups. The mirror has to know those names, so the package now admits no version 3.
 
 **What is left.** The other program can still replace the mirror's commit, since its own write has no condition. The mirror's next update notices and stops, and `--recheck` commits the cells again, on top of the other's.
+The mirror cannot prevent that. Between the other's comparison and its rename, that program holds no lock and has no file yet, so nothing shows it, and its rename goes by a path that every commit must use. Only a folder that it may not write would stop it, and that would refuse all its commits. No cell is lost, since the cluster has them all. `test_a_mirrors_commit_outlasts_a_writer_that_has_compared_the_tip` is expected to fail.
 If a mirror is killed amid the exchange that caught a commit, and a third writer then commits before it runs again, it cannot join the two lines. It keeps the caught file and names it in its error.
 No real NFS or Lustre was tried. The tests only refuse the exchange, as those do.

@@ -41,7 +41,7 @@ The model has two copies and one node on each machine.
 A tester, which was a model, soon lost writes in that gap. A new node stood for a machine whose other node was down, and a node that had moved out of a shared machine gave the third bookmark.
 So "every machine" became "every node", and the log's changes of machines now count too. `RegroupedMachines.*` tests those rules, which the model still lacks. It also leaves out starts without the archive, which etcd's members never make with one of them absent.
 
-A cluster on one machine cannot outlast that machine's old disk. One that has just gained a second is safe from the next pulse on. To wait for that pulse stopped all commits in a test that takes the archive away at that moment.
+A cluster on one machine cannot outlast that machine's old disk. One that has just gained a second is safe from the next pulse on. To wait for that pulse stopped all commits in a test that takes the archive away at that moment. [It now waits](bugs/second-machine-counted-too-soon.md).
 
 ## A site's own etcd
 
@@ -60,7 +60,7 @@ So an older cluster goes on, and `status` says that it is not supported. At firs
 
 Now a commit on such an etcd counts as witnessed only once the archive's recovery point has it too. The committer asks for a checkpoint at once, which all waiting commits share. The gate holds readers back by the same rule,
 and a commit is refused before it is logged if the archive is away. We had ruled out only the mixed rule above, and overlooked that its slow half is safe by itself. Each node takes etcd for a site's own until it has seen a report.
-The rule holds from level 7, since a committer of 0.6.0 would leave a reader waiting for its next regular checkpoint. So a cluster amid its upgrade is as exposed as it was before.
+The rule holds from level 7, since a committer of 0.6.0 would leave a reader waiting for its next regular checkpoint. So a cluster amid its upgrade is as exposed as it was before. [That was mended later](bugs/sites-etcd-lost-writes-amid-an-upgrade.md).
 
 The tester's script was run on three real nodes and three plain members, with a directory for the archive. Before, `recover` gave 1 where 11 had been acknowledged. Now it gave 11 in each of three runs.
 The median write of one cell took 101, 108 and 219 ms, against 8.5, 7.7 and 9.4 ms on the same clusters while etcd held a report. Large writes, many writers and S3 were not timed.

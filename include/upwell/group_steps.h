@@ -116,8 +116,9 @@ class GroupSteps {
   // It has no arrays yet.
   GroupSteps PartFor(const std::string& holder, Publication publication) const;
   Status CheckOrdersAll() const;
-  // Fails if a rerun has passed the time of this withdrawn step of the group's own run.
-  Status CheckStillHasPlace(std::int64_t step, const Transaction& transaction) const;
+  // Fails if a rerun has passed the time of this withdrawn step of a run's `times`.
+  Status CheckStillHasPlace(const ArrayInfo& times, std::int64_t step,
+                            const Transaction& transaction) const;
   // Whether its own run has withdrawn the step, and may have written it again since.
   bool BeginsAnew(std::int64_t step, const Transaction& transaction) const;
   // The indices of those steps, by the group that holds each run.

@@ -74,6 +74,8 @@ struct ArrayInfo {
   std::vector<Range> unwritten = {};
   std::vector<Range> superseded = {};  // Withdrawn steps that their next write will empty.
   std::vector<Range> mixed = {};  // They may hold two runs' cells, so they cannot be published.
+  // By dimension, where a late variable shows fill, since the model has gone on without it.
+  std::map<std::string, std::vector<Range>> outdated = {};
   // Withdrawn steps that were written under other `units` than it has.
   std::vector<Range> redated = {};
   // It has grown or has cells, but its last step is neither published nor wholly written.
@@ -186,6 +188,7 @@ struct Loss {
     kUnproved,    // A rebuild of the index could not tell what it held.
     kUnchecked,   // Not a chunk: the archive is out of reach, so more may be lost than is listed.
     kSource,      // Its attached files have changed, have gone or are damaged.
+    kInHistory,   // Only moments of history lack a write to it. One of `nodes` may have that.
   };
 
   Cause cause{};
@@ -246,6 +249,7 @@ struct ClusterStatus {
   int spare_failures = 0;
   Shortage shortage = Shortage::kUnknown;
   bool on_one_machine = false;
+  bool on_one_host = false;  // It has several machines, but they all share one kernel.
 };
 
 }  // namespace upwell

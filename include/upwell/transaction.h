@@ -54,6 +54,7 @@ struct SetAttributes {
 struct Resize {
   std::uint64_t array = 0;
   std::vector<std::int64_t> shape;
+  bool if_there = false;  // For a late variable, which may have been deleted meanwhile.
 };
 // Frees steps start..stop-1 along the ordering dimension. The others keep their indices.
 struct Drop {
@@ -67,6 +68,8 @@ struct Publish {
   std::int64_t step = 0;
   std::int64_t count = 1;
   bool if_written = false;  // Leaves out those that neither this commit nor an earlier has written.
+  bool needs_write =
+      false;  // Refuses the commit unless it writes them, as when they need new times.
 };
 // Made by `GroupSteps::Append`. Fails if one of steps start..stop-1 is published. Otherwise they
 // are withdrawn no longer.
@@ -94,6 +97,9 @@ struct Unpublish {
   std::vector<Range> mixed = {};
   // For an array that its run's steps do not order: where it has them. It withdraws nothing itself.
   std::optional<int> axis = {};
+  // For a restore, the rest of those marks. See log/state/catalog.h.
+  std::optional<std::vector<Range>> asked = {};
+  std::optional<std::int64_t> restarted_from = {};
 };
 // Keeps the newest published step and those before it, `steps` in all. Older ones are dropped, now
 // and whenever a step is published. Zero keeps all from now on. It overrides any group's window.
@@ -211,7 +217,7 @@ struct RankRun;
 // call ends when the cluster has committed all the parts at once, or knows that it never will. A
 // rank that cannot learn which gets kOutcomeUnknown. The parts count as the tickets of one commit
 // do, in no promised order. But a rank may restart the run while the others' parts wait. They are
-// refused only if one of their steps has been published again since.
+// refused only if one of their steps has been written or published again since.
 //
 // Before their first write, the ranks that have one key meet, and so form a run. Only their parts
 // commit together. Any other process that has that key gets kAlreadyExists, or a run of its own.
@@ -264,6 +270,8 @@ struct Transaction {
       false;  // Despite `ArraySpec::keep_bits`, for cells that were stored before.
   std::vector<AssumedLabels> assumed_labels = {};
   std::map<std::size_t, LabelComparison> compared = {};  // By write. The client fills it in.
+  // A prepared part may always reach past the last step. With this it may along any dimension.
+  bool awaits_growth = false;
 };
 
 }  // namespace upwell

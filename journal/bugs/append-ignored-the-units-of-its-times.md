@@ -8,6 +8,6 @@
 
 **Fix.** `Values`, through which all assignments and appends pass, refuses an xarray value whose units of time have another origin or length.
 
-**Left.** Spans of time, such as leads in hours and in minutes, and calendars are not compared there.
+Spans of time and calendars are now compared too, in `test_a_handle_refuses_values_that_it_would_read_otherwise`.
 
 **Test.** `test_a_time_in_other_units_is_refused`.

@@ -13,6 +13,6 @@ So when a node registers under a new kernel, the log marks the old one as ended 
 
 **Cost.** Containers on two hosts take no writes while one host is down, just as two machines do.
 
-**Left.** A node that moves from one of just two hosts to the other makes the first look ended, until a node there restarts. Copies still prefer other kernels meanwhile. Nothing shows that virtual machines share a host.
+**Left.** A node that moves from one of just two hosts to the other makes the first look ended, until a node there restarts. Copies still prefer other kernels meanwhile. That [lost data](moved-container-joined-two-hosts.md), and is mended. Nothing shows that virtual machines share a host.
 
 **Tests.** `Racks.ContainersOfOneHost*` and `Racks.AContainerThatStaysDownAfterRebootsIsNoSecondHost`.

@@ -17,7 +17,20 @@ exact time is widened. A float64 may be a copy of a rough time, but we take it a
 
 Our first try noted every float64 that would be rounded, and five of 24 random series then held a time twice. Their clocks had drifted by up to 0.3 ms, and the note kept the drift. Such times are now left out.
 
-**Open.** A time that was stored before the series' first float32 cannot be told from a rough one, since 0.5.0 wrote no note. To tell them apart, each new coordinate would have to say that its notes are complete.
-And C, C++ and Fortran append without a note, as does a write by index.
+**The default turned round.** A time still counted as a float if it came before the series' first float32, by index, or from C, C++ or Fortran, since only Python's appends noted exact times. Three ways to end that were weighed.
 
-**Tests.** `test_exact_times_stay_apart_after_float32_days`, the two after it, and `test_an_exact_time_is_not_taken_for_a_float32_however_it_comes`. `test_an_exact_time_that_came_first_is_not_taken_for_a_float32` is expected to fail.
+| Option | Why not, or why |
+| --- | --- |
+| Round once, on the way in, and keep no notes | It is the simplest. But a date would no longer read back as xarray reads it from its file, by up to 84 s in days since 1950. That breaks the promises of `to_upwell` and of a series, and the tests that hold them. |
+| Note exact times in the C++ client, in every commit | It was built once. It takes 250 lines, and a barrier for each write by index to a time. |
+| Note the floats, and let all else be exact | Chosen. Only Python can know of a float32, and it is there when one is stored. |
+
+The note keeps its form. Its spans now cover all time but the runs of floats, so older clients read it rightly, and a time that anybody else writes before or after those is exact. When an array takes floats that it has not had, its stored times keep the meaning that they had. Appended files now note their floats too. A new float64 coordinate says that it has none, which tells it from one of 0.5.0.
+
+A second tester, also a model, then found two gaps. A float32 coordinate noted no exact times, so they passed for floats once it was widened. And an opened dataset carried only the note of its floats, so a copy took all its times for those. Both now keep the spans.
+
+**Cost.** An append of float32 times that are not round edits the note, and reads the stored times. Float32 times that a client of 0.7.0 appends to such a series count as exact, so a later upsert of that hour is refused or stays apart.
+
+**Open.** An exact time that is written by index, or by a rerun from C, C++ or Fortran, between two float32 times of the series still counts as a float. To close that, the note would have to list each float, and would grow without bound. In a series of an older release, an exact time that came first has the same bytes and notes as a float, so no rule can tell them apart.
+
+**Tests.** `test_exact_times_stay_apart_after_float32_days` and all after it in `test_equal_times.py`. `test_an_exact_time_that_is_written_between_float32_ones_is_not_taken_for_one` is expected to fail.

@@ -47,7 +47,10 @@ It then compares all chunks, checks again, and only then puts the metadata. Othe
 but obstore 0.12 cannot send one, and a single put of a large file would have to fit its time limit and 5 GiB. Such an upload changes nothing before its last part, so the export checks its claim and announces it just then.
 One that was paused earlier is fenced. If it stops after that point, the next export refuses until a person has deleted the list, as for a store. It also refuses if it has just put the very bytes on which a late put's condition rests.
 
-**Still open.** In S3 a mirror's chunk is wrong from a late request until the next update. Conditions cannot end that, not even S3's new one on deletions. They ask whether the object has changed, and the harm is done where the rival found it
-right and left it alone. To refuse as an export does would not help either. The mirror is public already, so the request would spoil it all the same, and no update would then mend it.
+**Pinning.** We had rejected spoiling a put's condition, since every later put would need unique bytes. That was wrong: puts are announced with their conditions, so only those few objects matter, and only while their list stands.
+A mirror now gives each such object other bytes that read alike, if it has the announced tag. A Blosc frame names its own compressor and shuffle, a zstd frame may have a checksum, and a document may end with spaces. A chunk that a late put would create is stored as fill.
+An update repeats until it has compared those objects between two looks that found the same tags. That costs a few requests for each announced key in each update, and `--recheck` ends it.
 
-**Tests.** `tests/python/test_buckets.py` holds up each request of an update or an export in turn, and `test_overtaken_mirror.py` does so in a directory.
+**Still open.** A late deletion in S3 makes a mirror's chunk read as fill until the next update. obstore sends no condition with a deletion. A put of fill could take its place where a step is overwritten, but not where steps are dropped or an array is replaced, since the copy would then grow for ever. To refuse as an export does would not help either. The mirror is public already, so the request would spoil it all the same, and no update would then mend it.
+
+**Tests.** `tests/python/test_buckets.py` holds up each request of an update or an export in turn, and `test_overtaken_mirror.py` does so in a directory. `test_bucket_answers.py` lets a put land after the last update. Its `test_a_late_deletion_spoils_no_mirror` is expected to fail.

@@ -49,7 +49,7 @@ This holds for any S. We had written that a barrier for each read excludes it, a
 Clones of whole disks at the same addresses are the same case, with a reboot as the word. Asking for the heirs of all seats, and not half, would only raise the number of clones from two to three.
 We had built that, and an ordinary power cut then needed an operator, as told above. A reader could also demand a barrier after a silence by its own clock. That spares only readers who were not paused, and was not built.
 
-`WholePanel.FalseWordsAboutAll…` and `WholePanel.ClonesOfWholeDisks…` are expected to fail.
+`WholePanel.FalseWordsAboutAll…` and `WholePanel.ClonesOfWholeDisks…` are expected to fail. [Two later rules](../clocks-and-clones.md) narrow both cases.
 
 ## What it cost
 

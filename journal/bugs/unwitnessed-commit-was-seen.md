@@ -33,7 +33,7 @@ Answers from the catalog wait if that differs. The node then asks the committer,
 The main job was not timed. A reader who follows a writer now gets each step when the writer gets its answer.
 If the archive and a third machine fail while a commit is under way, reads of its chunks wait until either is back. So may opening a group, or an array that it has changed.
 
-**Left.** The marks that say which steps are whole are not held back, and nor are revocations or the nodes' own expiry of history.
+**Left.** The marks that say which steps are whole are not held back, and nor are revocations or the nodes' own expiry of history. See [what became of that](refusals-showed-unwitnessed-commits.md).
 
 **Tests.** `SpareBookmark.*` fails with the planted bug `commit-unwitnessed`, and `UnwitnessedCommit.IsHiddenFromReaders` with `show-unwitnessed`. See also `UnwitnessedWrite.*`. At first the gate [starved readers](reads-starved-behind-a-slow-pulse.md).
 

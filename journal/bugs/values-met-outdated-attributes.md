@@ -13,6 +13,6 @@ A condition on the attributes that a part sets itself would fail for every part 
 
 **Cost.** Values without masks, packing, flags or units of time get no condition and no round trip. The others add one edit, and a part asks for the attributes first, since a ticket cannot be built again. This was not timed.
 
-**Left.** An append compares with a fresh listing, but adds no such condition.
+An append [got the same condition later](cells-changed-on-their-way-in.md).
 
 **Tests.** The last five of `tests/python/test_given_meanings.py`.

@@ -1,7 +1,7 @@
 # rattler-build build --recipe packaging/conda --channel conda-forge
 package:
   name: upwell
-  version: "0.7.0"
+  version: "0.8.0"
 
 source:
   path: ../..

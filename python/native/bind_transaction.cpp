@@ -107,6 +107,7 @@ void BindTransaction(nb::module_& module) {
              self.edits.emplace_back(
                  edit::Unpublish{array, step, true, model.superseded, model.mixed});
            })
+      .def_rw("awaits_growth", &Transaction::awaits_growth)
       .def("take", AddEdit<edit::Take, Id, Step, Step, bool>)
       .def("retain", AddEdit<edit::Retain, Id, Step>)
       .def("set_steps", AddEdit<edit::SetSteps, Name, Name>)

@@ -262,6 +262,9 @@ class Draft:
             else Values(value, infos[array].spec, exact=True)
             for array, value in values.items()
         }
+        for array, value in converted.items():
+            if isinstance(value, Values):
+                self._suit(session, infos[array], value)
         cells = {array: self._steps(infos[array], dim, own) for array, own in converted.items()}
         counts = {
             infos[array].spec.name: steps.shape[infos[array].spec.dims.index(dim)]
@@ -315,7 +318,6 @@ class Draft:
         cells: Any = value if isinstance(value, Promised) else value.cells
         given_shape, is_one_step = cells.shape, cells.ndim == len(shape) - 1
         if isinstance(value, Values):
-            value.suit(info.spec)
             value.check_dims([[d] for d in info.spec.dims if d != dim or not is_one_step])
         if is_one_step:
             cells = np.expand_dims(cells, axis)

@@ -1,21 +1,37 @@
-"""Notes the exact times of a coordinate that would pass for its float32 ones, and so for others."""
+"""Notes which times of a coordinate were float32, and so may stand for rounder ones.
+
+Only Python can know that, and it notes it in the commit that stores them. Any other time is exact,
+whenever and however it is written. See journal/bugs/exact-time-was-rounded.md.
+"""
 
 import contextlib
+from collections.abc import Callable, Mapping
 from dataclasses import replace
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from upwell import _attributes, _native, _reading
 from upwell._files.packing import FACTORS
-from upwell._fills import cf_attrs, markers
+from upwell._fills import cf_attrs, is_hand_made, markers
 from upwell._indexing import plan_numpy
 from upwell._session import Session
 from upwell._steps import kept_runs
-from upwell._views.clocks import EXACT_NOTE, ROUGH_NOTE, Clock
+from upwell._views.clocks import EXACT_NOTE, MICROSECOND_NS, ROUGH_NOTE, SECOND_NS, Clock, Singles
 
 MARGIN_S = 1e-5  # Of a span of exact times, whose ends are floats themselves.
+ENDLESS_S = 1e15
+ROUND_NS = 300 * SECOND_NS  # Finer round times never lie halfway between two floats.
+
+
+class Variable(Protocol):
+    """What is needed here of a schema's variable."""
+
+    dims: tuple[str | None, ...]
+    dtype: np.dtype[Any]
+    attrs: dict[str, Any]
+    notes: dict[str, Any]
 
 
 def set_note(edits: _native.Transaction, info: _native.ArrayInfo, key: str, note: Any) -> None:
@@ -43,49 +59,98 @@ def misread(clock: Clock, cells: NDArray[Any], missing: NDArray[Any]) -> NDArray
     return cells[:0]
 
 
-def without_drift(clock: Clock, cells: NDArray[Any]) -> NDArray[Any]:
+def _may_be_rounded(clock: Clock, cells: NDArray[Any], missing: NDArray[Any]) -> NDArray[np.bool_]:
+    """Those, and any that is not round, as it may lie halfway between two round times."""
+    since_ns = cells.astype(np.longdouble) * clock.unit_ns + clock.origin_ns
+    is_odd = np.isfinite(since_ns) & ~np.isin(cells, missing) & (since_ns % ROUND_NS != 0)
+    return np.asarray(is_odd | np.isin(cells, misread(clock, cells, missing)))
+
+
+def were_floats(clock: Clock, cells: NDArray[Any], missing: NDArray[Any]) -> NDArray[np.bool_]:
+    """Which stored cells may stand for rounder times, by the notes that their array has."""
+    if clock.as_source(cells.dtype):
+        return _may_be_rounded(clock, cells, missing) & ~clock.are_exact(cells)
+    return np.isin(cells, misread(clock, cells, missing))
+
+
+def has_drifted(clock: Clock, cells: NDArray[Any]) -> NDArray[np.bool_]:
     """A float64 that has drifted from a whole second stands for that, and so is not exact."""
     wide = cells.astype(float) if cells.dtype.kind == "f" else cells
-    return np.asarray(cells[~np.isin(wide, misread(replace(clock, rough=()), wide, wide[:0]))])
+    return np.isin(wide, misread(replace(clock, rough=()), wide, wide[:0]))
 
 
-def exact_spans(clock: Clock, old: NDArray[Any], new: NDArray[Any]) -> list[list[float]] | None:
-    """The note once the `new` cells are exact, or None if it stays. Both are `misread`."""
-    if len(cells := np.union1d(old, new)) == len(np.unique(old)):
+def exact_spans(
+    clock: Clock, cells: NDArray[Any], are_rough: NDArray[np.bool_], missing: NDArray[Any]
+) -> list[list[float]]:
+    """The note for those cells. It covers all time but the runs of rough ones, and one gap will do
+    for as long as no exact cell between them would be misread."""
+    rough = cells[are_rough & _may_be_rounded(clock, cells, missing)]
+    telling = np.union1d(rough, misread(clock, cells[~are_rough], missing))
+    edges, seconds = np.diff(np.isin(telling, rough), prepend=0, append=0), clock.seconds(telling)
+    ends, starts = seconds[edges[:-1] > 0] - MARGIN_S, seconds[edges[1:] < 0] + MARGIN_S
+    return [*np.column_stack([[-ENDLESS_S, *starts], [*ends, ENDLESS_S]]).tolist()]
+
+
+def first_notes(
+    path: str, variable: Variable, read: Callable[[], tuple[NDArray[Any], NDArray[np.bool_]]]
+) -> dict[str, Any]:
+    """Those of a new array. `read` gives its cells, and which of them may have been floats."""
+    attrs, dtype, note = variable.attrs, variable.dtype, variable.notes.get(ROUGH_NOTE)
+    is_label = variable.dims == (path.rpartition("/")[2],) and not attrs.keys() & FACTORS
+    is_noted = note or (note is not None and variable.notes.get(EXACT_NOTE))
+    if not (is_label and is_noted and dtype != np.float32 and (clock := Clock.of(attrs, dtype))):
+        return variable.notes
+    clock, (cells, are_rough) = clock.noted(note), read()
+    spans = exact_spans(clock, cells, are_rough | has_drifted(clock, cells), markers(attrs, dtype))
+    return variable.notes | {EXACT_NOTE: spans}
+
+
+def noted_clock(spec: _native.ArraySpec, attrs: Mapping[str, Any], given: Singles) -> Clock | None:
+    """For the stored times. `attrs` are the array's, with any that it inherits, and `given` are the
+    floats of the times that they meet."""
+    dtype, note = np.dtype(spec.dtype), _attributes.note(spec.attributes, ROUGH_NOTE)
+    if dtype.kind not in "iuf" or attrs.keys() & FACTORS or not (clock := Clock.of(attrs, dtype)):
         return None
-    # One span will do for as long as no time that was a float lies between them.
-    edges = np.diff(clock.are_exact(cells) | ~np.isin(cells, old), prepend=0, append=0)
-    seconds = clock.seconds(cells)
-    firsts, lasts = seconds[edges[:-1] > 0] - MARGIN_S, seconds[edges[1:] < 0] + MARGIN_S
-    return [*np.column_stack([firsts, lasts]).tolist()]
+    exact = _attributes.note(spec.attributes, EXACT_NOTE)
+    if given and note is None and exact is None and dtype.kind == "f" and not is_hand_made(spec):
+        own = clock.origin_ns // MICROSECOND_NS  # 0.5.0 noted nothing of its first file.
+        return clock.roughened((*given, *((own, unit) for _, unit in given)))
+    return clock.noted(note, exact)
 
 
-def noted_clock(spec: _native.ArraySpec) -> Clock | None:
-    """None unless the array's note says that some of its times were floats."""
-    note, attrs = _attributes.note(spec.attributes, ROUGH_NOTE), cf_attrs(spec)
-    if not note or attrs.keys() & FACTORS or not (clock := Clock.of(attrs, np.dtype(spec.dtype))):
-        return None
-    return clock.noted(note, _attributes.note(spec.attributes, EXACT_NOTE))
-
-
-def note_exact(
+def note_floats(
     session: Session,
     edits: _native.Transaction,
     info: _native.ArrayInfo,
-    clock: Clock | None,
-    exact: Any,
+    cells: NDArray[Any],
+    singles: Singles | None,
+    are_rough: Any,
     *,
     may_drift: bool = True,
 ) -> None:
-    """`exact` are those of the coordinate's new cells that never were float32."""
-    if not (clock and clock.rough and len(info.spec.shape) == 1):
+    """For a coordinate's new cells, of which those that `are_rough` were the floats `singles`.
+    No stored cell changes its meaning."""
+    attrs = cf_attrs(info.spec)
+    if len(info.spec.shape) != 1 or not (old := noted_clock(info.spec, attrs, singles or ())):
         return
-    missing = markers(cf_attrs(info.spec), np.dtype(info.spec.dtype))
-    new = misread(clock, np.asarray(exact), missing)
-    if clock.are_exact(new := without_drift(clock, new) if may_drift else new).all():
+    clock, missing = old.roughened(singles), markers(attrs, cells.dtype)
+    if is_rougher := clock.note != _attributes.note(info.spec.attributes, ROUGH_NOTE):
+        set_note(edits, info, ROUGH_NOTE, clock.note)
+    if (own := clock.as_source(cells.dtype)) is None or not (own or clock.exact):
         return
-    old = misread(clock, stored_times(session.open_array(info), info), missing)
-    if spans := exact_spans(clock, old, new):
+    are_rough = are_rough | (has_drifted(clock, cells) & may_drift)
+    rough = cells[are_rough & _may_be_rounded(clock, cells, missing)]
+    exact = misread(clock, cells[~are_rough], missing)
+    if cells.dtype == np.float32 and not (exact.size or old.exact):  # Its type says so.
+        return
+    is_open = bool(old.exact) and old.exact[-1][1] == ENDLESS_S and not is_rougher
+    if is_open and clock.are_exact(exact).all() and not clock.are_exact(rough).any():
+        return
+    stored = stored_times(session.open_array(info), info)
+    is_new = ~np.isin(cells, stored)
+    flags = np.r_[were_floats(old, stored, missing), are_rough[is_new]]
+    spans = exact_spans(clock, np.r_[stored, cells[is_new]], flags, missing)
+    if spans != _attributes.note(info.spec.attributes, EXACT_NOTE):
         set_note(edits, info, EXACT_NOTE, spans)
 
 
@@ -103,4 +168,4 @@ def note_appended(
         is_rough = bool(roughness(getattr(given, "variable", given)))
     else:
         is_rough = np.asarray(given).dtype == np.float32
-    note_exact(session, edits, info, None if is_rough else noted_clock(info.spec), cells)
+    note_floats(session, edits, info, cells, None, is_rough)

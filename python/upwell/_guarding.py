@@ -106,7 +106,8 @@ class Guard:
         that decides which those are."""
         variable, deciding = _native.OpenedArray(info), []
         for dim, leader in leaders.items():
-            if is_own := info.spec.order == dim:
+            is_own = info.spec.order == dim
+            if is_own or (info.late and dim in info.spec.dims):
                 deciding.append(variable)
             if leader and leader.id != info.id and not (is_own and variable.leads):
                 deciding.append(_native.OpenedArray(leader))

@@ -11,7 +11,7 @@ import numpy as np
 from upwell import _attributes, _native
 from upwell._blocks import grown
 from upwell._catalog import HOLDS_KEY, join, parent_of
-from upwell._fills import has_time_units
+from upwell._fills import TIME_UNITS, has_time_units
 from upwell._spec import make_spec
 
 # Text of any length is stored at a fixed width, with room for longer labels to come.
@@ -139,6 +139,13 @@ def _shatters_labels(path: str, variable: Variable, chunks: Mapping[str, int]) -
     return length == 1 or variable.shape[0] > MAX_LABEL_CHUNKS * length
 
 
+def _is_float_time(path: str, variable: Variable) -> bool:
+    is_time = (
+        has_time_units(variable.attrs) or str(variable.attrs.get("units")) in TIME_UNITS.values()
+    )
+    return is_time and variable.dtype == np.float64 and variable.dims == (path.rpartition("/")[2],)
+
+
 def array_specs(
     schema: Schema,
     chunks: Mapping[str, int] | None,
@@ -154,6 +161,8 @@ def array_specs(
         dims = _stored_dims(variable, sizes[path.rpartition("/")[0]])
         orders = [order, (steps or {}).get(parent_of(path)), *times]
         notes = variable.notes | {"attributes": list(variable.attrs)}
+        if _is_float_time(path, variable):  # Releases up to 0.5.0 did not note their float32 times.
+            notes = {"exact": []} | notes
         if tuple(dims) != variable.dims:
             notes["dims"] = variable.dims
         describe = functools.partial(

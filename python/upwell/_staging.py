@@ -15,7 +15,7 @@ from upwell._catalog import Contents, exists
 from upwell._commit import Draft, commit
 from upwell._files import overwrites
 from upwell._session import Session
-from upwell.errors import AlreadyExists, Error, NotFound
+from upwell.errors import AlreadyExists, Error, NotFound, Unavailable
 
 STAGING_GROUP = ".staging"
 # Leaves most of a name's bytes for the paths below it.
@@ -106,6 +106,34 @@ class Staging:
         _native.complete_spec(probe)
         if not replace and exists(session, target):
             raise self._taken()
+        self._life = session.list(STAGING_GROUP, levels=0).life
+        self._sample = self._group  # One of its arrays, once it has any.
+
+    def _check_life(self, listing: _native.Listing) -> None:
+        if listing.life != self._life:
+            raise Unavailable(
+                f"the cluster was recovered while {self.target!r} was being written, which may "
+                "have undone part of it; write it again"
+            )
+
+    def guard_of(self, array: Array) -> Gate:
+        """For a commit that rests on the cells which this attempt has stored in that array."""
+        gate = Gate.of(array)
+        self._check_life(self.session.list(self._sample))
+        return gate
+
+    def _commit(self, build: Hook) -> None:
+        """A recovery may have undone cells that this attempt counts as stored. It changes the
+        version of every array's shape, so the commit cannot slip past one."""
+
+        def build_in_same_life(draft: Draft) -> None:
+            listing = self.session.list(self._sample)
+            self._check_life(listing)
+            for info in listing.arrays[:1]:
+                Gate(info.id, info.shape_version).guard(draft)
+            build(draft)
+
+        commit(self.session, build_in_same_life)
 
     def _taken(self) -> AlreadyExists:
         return AlreadyExists(
@@ -140,6 +168,7 @@ class Staging:
             if path in arrays:
                 arrays[path].name = self._name(path)
                 batch.create_array(arrays[path])
+                self._sample = arrays[path].name
             else:
                 batch.create_group(self._name(path), groups[path])
             stored = arrays[path].attributes if path in arrays else groups[path]
@@ -165,7 +194,7 @@ class Staging:
     def save(self, source: str, progress: Any) -> None:
         """Lets a later attempt from the same `source` go on from here."""
         notes = _attributes.encode({}, {"source": source, "progress": progress})
-        commit(self.session, lambda draft: draft.edits.set_attributes(0, self._group, notes, []))
+        self._commit(lambda draft: draft.edits.set_attributes(0, self._group, notes, []))
 
     def put_off(self) -> Callable[[], None]:
         """Notes that the target stays as it is for now, although its replacer has returned. Returns
@@ -242,7 +271,7 @@ class Staging:
                 draft.edits.rename(self._name(path), f"{self._ref}/{path}")
             draft.edits.remove(self._group)
 
-        commit(self.session, build)
+        self._commit(build)
 
     def finish(
         self, *, publish: bool = True, first: Hook = lambda _: None, last: Hook = lambda _: None
@@ -263,7 +292,7 @@ class Staging:
             draft.edits.remove(self._group)
             last(draft)
 
-        commit(self.session, build)
+        self._commit(build)
         with contextlib.suppress(Error):  # The dataset stands, whatever becomes of these.
             remove_attempts(self.session, "for", self.target)
 

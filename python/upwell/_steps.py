@@ -2,7 +2,7 @@
 
 import math
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from datetime import timedelta
 from typing import Any
 
@@ -95,10 +95,10 @@ def blank(
     cells: NDArray[Any],
     spec: _native.ArraySpec,
     taken: Sequence[Sequence[int]],
-    steps: Sequence[int] | RangeSet,
+    steps: Mapping[str, RangeSet],
 ) -> NDArray[Any]:
     """Puts fill in those steps. `taken` are the cells' indices along each dimension."""
-    if steps:
-        axis = spec.dims.index(spec.order)
-        np.moveaxis(cells, axis, 0)[np.isin(taken[axis], [*steps])] = fill_of(spec)
+    for dim, own in steps.items():
+        axis = spec.dims.index(dim)
+        np.moveaxis(cells, axis, 0)[np.isin(taken[axis], [*own])] = fill_of(spec)
     return cells

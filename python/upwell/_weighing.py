@@ -68,6 +68,13 @@ def _share_versions(one: Session, other: Session) -> bool:
     return (here.cluster, here.life) == (there.cluster, there.life)
 
 
+def _share_labels(one: Any, other: Any) -> bool:
+    """Whether two handles are in one group. One of that name in another snapshot is another."""
+    if posixpath.dirname(one.name) != posixpath.dirname(other.name):
+        return False
+    return one._session is other._session or _share_versions(one._session, other._session)
+
+
 @contextlib.contextmanager
 def _at_one_version(
     session: Session, arrays: Sequence[_native.Array]
@@ -138,7 +145,7 @@ def with_their_labels(array: Any, weights: Any) -> Iterator[tuple[Any, Any]]:
     session, kind = array._session, type(array)
     is_handle = isinstance(weights, kind)
     by_label = list(indexes_of(weights))
-    if is_handle and posixpath.dirname(weights.name) != posixpath.dirname(array.name):
+    if is_handle and not _share_labels(array, weights):
         by_label = [(dim, dim) for dim in weights.dims]
     named = _named(array, weights)
     is_stored = isinstance(named, StoredWeights) and _share_versions(session, named.session)
@@ -173,7 +180,7 @@ def _matched(array: Any, weights: Any, named: Any) -> Any:
         sizes = dict(zip(array.dims, array.shape, strict=True))
         for dim, length in zip(weights.dims, weights.shape, strict=True):
             places |= {dim: np.arange(length)} if sizes.get(dim) == length else {}
-        if posixpath.dirname(weights.name) != posixpath.dirname(array.name):
+        if not _share_labels(array, weights):
             labels = {(dim, dim): labels_of(weights, dim, dim) for dim in weights.dims}
     for dim, name in sorted(labels, key=lambda index: index[0] == index[1]):  # Its own index wins.
         theirs = labels[dim, name]

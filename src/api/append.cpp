@@ -6,11 +6,13 @@
 #include <ranges>
 #include <set>
 
+#include "api/cluster_state.h"
 #include "api/step_labels.h"
 #include "base/bytes.h"
 #include "base/limits.h"
 #include "base/range_set.h"
 #include "base/status.h"
+#include "client/cluster/metadata.h"
 #include "grid/labels.h"
 #include "log/datasets/placing.h"
 #include "log/datasets/publication.h"
@@ -31,7 +33,8 @@ struct SeriesArray {
       rewritten = RangeSet::Of(array.rewritten);
       dropped = RangeSet::Of(array.dropped);
       unwritten = RangeSet::Of(array.unwritten);
-      doubted = RangeSet::Of(array.mixed) - RangeSet::Of(array.superseded);
+      superseded = RangeSet::Of(array.superseded);
+      doubted = RangeSet::Of(array.mixed) - superseded;
     }
     last_run = has_steps() ? array.withdrawn_from.value_or(kMaxExtent) : kMaxExtent;
     for (const Edit& edit : transaction.edits) {
@@ -59,11 +62,12 @@ struct SeriesArray {
   const ArrayInfo* info;
   int axis;
   std::vector<std::int64_t> shape;
-  RangeSet published, withdrawn, rewritten, dropped, unwritten;
+  RangeSet published, withdrawn, rewritten, dropped, unwritten, superseded;
   RangeSet doubted;  // Their cells may be this run's. The log judges that when they are published.
   std::int64_t last_run;  // Where the withdrawn steps that reach the end begin.
   bool decides = false;
   bool follows = false;
+  bool is_label = false;
 };
 
 bool Holds(const RangeSet& steps, std::int64_t step) { return steps.Covers(step, step + 1); }
@@ -78,6 +82,7 @@ std::vector<SeriesArray> SeriesOf(const std::vector<ArrayInfo>& ordered,
       SeriesArray& array = arrays.emplace_back(info, dim, transaction);
       array.decides = publication.Decides(info.id);
       array.follows = publication.Follows(info.id);
+      array.is_label = publication.IsLabel(info.id);
     }
   }
   std::ranges::stable_sort(arrays, {}, [](const SeriesArray& array) {
@@ -104,15 +109,28 @@ StepTable TableOf(const std::vector<SeriesArray>& arrays) {
 // Makes the edits and writes of steps that have been placed.
 class AppendEditor {
  public:
-  // `key` has the table's key. `is_part` says that other arrays share the labels.
+  // `key` has the table's key. `is_part` says that other arrays share the labels. From level 8 on,
+  // the log `tends_late` variables that are not given.
   AppendEditor(const std::vector<SeriesArray>& arrays, const StepTable& table,
-               const SeriesArray* key, const NewSteps& steps, bool is_part)
-      : arrays_(arrays), table_(table), coordinate_(key), new_(steps), is_part_(is_part) {}
+               const SeriesArray* key, const NewSteps& steps, bool is_part, bool tends_late)
+      : arrays_(arrays),
+        table_(table),
+        coordinate_(key),
+        new_(steps),
+        is_part_(is_part),
+        tends_late_(tends_late) {}
 
   Status Add(const Range& steps, Transaction& transaction) const {
     for (const SeriesArray& array : arrays_) UPWELL_TRY(CheckMayTake(array, steps));
     std::vector<Edit> conditions;
     for (const SeriesArray& array : arrays_) {
+      if (tends_late_ && array.follows && !new_.cells.contains(array.info->id)) {
+        Grow(array, steps, transaction);
+        if (new_.publish && array.has_steps())
+          transaction.edits.emplace_back(
+              edit::Publish{array.info->id, steps.start, steps.count(), true});
+        continue;
+      }
       if (!new_.step) conditions.emplace_back(Condition(array, steps));
       AddArray(array, steps, conditions, transaction);
     }
@@ -167,8 +185,9 @@ class AppendEditor {
   // withdrawn steps to remember that by, and a late one may have been written under the old label.
   bool RelabelsFor(const SeriesArray& array, std::int64_t step, std::int64_t start) const {
     return Relabels(step, start) ||
-           ((!array.has_steps() || array.follows) && coordinate_ != nullptr && IsWithdrawn(step) &&
-            !Holds(coordinate_->unwritten, step) && !table_.KeepsLabels(step, start));
+           ((!array.has_steps() || array.follows || (tends_late_ && &array == coordinate_)) &&
+            coordinate_ != nullptr && IsWithdrawn(step) && !Holds(coordinate_->unwritten, step) &&
+            !table_.KeepsLabels(step, start));
   }
 
   Status CheckMayTake(const SeriesArray& array, const Range& steps) const {
@@ -201,7 +220,14 @@ class AppendEditor {
     if (RelabelsFor(array, step, start)) return true;
     // A late variable's cells were worked out from the step that is being replaced.
     return is_withdrawn && !Holds(array.rewritten, step) && !Holds(array.doubted, step) &&
-           (array.follows || !table_.KeepsLabels(step, start));
+           (array.follows || (!table_.KeepsLabels(step, start) &&
+                              (!tends_late_ || Holds(array.superseded | array.dropped, step))));
+  }
+
+  // Where no variable is ordered by the steps, their labels say which are published.
+  bool PublishesRun(const SeriesArray& array) const {
+    return array.decides && array.is_label &&
+           std::ranges::any_of(arrays_, [](const SeriesArray& one) { return !one.is_label; });
   }
 
   // Whether they were stored ahead. To write them again would end the addresses that served them.
@@ -226,9 +252,9 @@ class AppendEditor {
     const bool is_given = cells != new_.cells.end();
     RangeSet leftovers;
     RangeSet taken = RangeSet::Of({steps});
-    bool relabels = false;
+    RangeSet relabelled;
     for (std::int64_t step = steps.start; step < std::min(steps.stop, table_.length); ++step) {
-      relabels = relabels || RelabelsFor(array, step, steps.start);
+      if (RelabelsFor(array, step, steps.start)) relabelled.Add(step, step + 1);
       if (!is_given && HasLeftovers(array, step, steps.start)) leftovers.Add(step, step + 1);
       // Cells that are kept stay withdrawn until somebody publishes them. Of a late variable's, the
       // log decides whether this append does.
@@ -238,6 +264,7 @@ class AppendEditor {
           (array.follows || table_.KeepsLabels(step, steps.start)))
         taken.Remove(step, step + 1);
     }
+    const bool relabels = !relabelled.empty();
     for (const Range& run : leftovers.Ranges())
       transaction.edits.emplace_back(Clearing(array, run));
     if (new_.step && !leftovers.runs().empty()) {
@@ -248,11 +275,7 @@ class AppendEditor {
     } else if (new_.step && (array.decides || &array == coordinate_)) {
       conditions.emplace_back(NotOvertaken(array, steps, relabels));
     }
-    if (array.shape[array.axis] < steps.stop) {
-      edit::Resize resize{id, std::vector<std::int64_t>(array.shape.size(), -1)};
-      resize.shape[array.axis] = steps.stop;
-      transaction.edits.emplace_back(std::move(resize));
-    }
+    Grow(array, steps, transaction);
     if (is_given && cells->second) {
       if (HasItsLabels(array, steps, transaction)) {
         conditions.emplace_back(
@@ -271,17 +294,27 @@ class AppendEditor {
     if (is_published && relabels)
       transaction.edits.emplace_back(edit::Unpublish{id, steps.start, /*keep_cells=*/true});
     if (!is_published || relabels) {
-      for (const auto& [start, stop] : taken.runs())
+      for (const Range& run : (taken & relabelled).Ranges())
         transaction.edits.emplace_back(
-            edit::Take{.array = id, .start = start, .stop = stop, .relabels = relabels});
+            edit::Take{id, run.start, run.stop, false, /*relabels=*/true});
+      for (const Range& run : (taken - relabelled).Ranges())
+        transaction.edits.emplace_back(edit::Take{id, run.start, run.stop});
       for (const auto& [start, stop] : leftovers.runs())
         transaction.edits.emplace_back(
             edit::Take{.array = id, .start = start, .stop = stop, .emptied = true});
     }
-    if (is_given || new_.publish) {
+    if (new_.publish || (is_given && !PublishesRun(array))) {
       transaction.edits.emplace_back(
           edit::Publish{id, steps.start, steps.count(), !is_given && array.follows});
     }
+  }
+
+  static void Grow(const SeriesArray& array, const Range& steps, Transaction& transaction) {
+    if (array.shape[array.axis] >= steps.stop) return;
+    edit::Resize resize{array.info->id, std::vector<std::int64_t>(array.shape.size(), -1),
+                        array.follows};
+    resize.shape[array.axis] = steps.stop;
+    transaction.edits.emplace_back(std::move(resize));
   }
 
   static edit::Clear Clearing(const SeriesArray& array, const Range& steps) {
@@ -297,6 +330,7 @@ class AppendEditor {
   const SeriesArray* coordinate_;
   const NewSteps& new_;
   const bool is_part_;
+  const bool tends_late_;
 };
 
 Status TakesOtherArrays(const std::string& dim) {
@@ -386,8 +420,9 @@ Result<Range> AppendToRun(const Cluster& cluster, const GroupSteps& run,
     table.next = std::clamp(key->last_run, table.next, table.length);
   UPWELL_LET(start, PlaceSteps(table, request));
   const Range added{start, start + steps.count};
-  if (steps.count > 0)
-    UPWELL_TRY(AppendEditor(arrays, table, key, steps, is_part).Add(added, transaction));
+  if (steps.count == 0) return added;
+  UPWELL_LET(tends_late, cluster.state()->Run(HasLevel, Level::kRelease08));
+  UPWELL_TRY(AppendEditor(arrays, table, key, steps, is_part, tends_late).Add(added, transaction));
   return added;
 }
 
@@ -398,25 +433,21 @@ std::int64_t GroupSteps::next_step() const {
   return arrays.empty() ? 0 : TableOf(arrays).FirstFreeStep();
 }
 
-Status GroupSteps::CheckStillHasPlace(std::int64_t step, const Transaction& transaction) const {
-  const ArrayInfo* times = coordinate();
-  // Another part of the commit may give it a new time.
-  if (!cluster_ || times == nullptr || publication_->RunOf(times->id) != name_ ||
-      !HoldsTimes(times->spec) || transaction.share || !transaction.tickets.empty()) {
-    return {};
-  }
-  const SeriesArray array(*times, dim_, transaction);
+Status GroupSteps::CheckStillHasPlace(const ArrayInfo& times, std::int64_t step,
+                                      const Transaction& transaction) const {
+  if (!cluster_ || times.spec.dims.size() != 1 || !HoldsTimes(times.spec)) return {};
+  const SeriesArray array(times, dim_, transaction);
   if (!Holds(array.withdrawn, step)) return {};
-  UPWELL_LET(stored, ReadLabels(*cluster_, *times, transaction));
+  UPWELL_LET(stored, ReadLabels(*cluster_, times, transaction));
   StepTable table{.length = std::ssize(stored), .withdrawn = array.withdrawn};
   const StepLabel time = stored.at(step);
   table.columns.push_back(
-      {.name = times->spec.name, .holds_dates = true, .stored = stored, .given = {time}});
+      {.name = times.spec.name, .holds_dates = true, .stored = stored, .given = {time}});
   if (PlaceSteps(table, {.step = step}).ok() || !table.IsInOrder()) return {};
   return Error(Code::kInvalidArgument,
                "step {} of '{}' has the label {}, which the run has passed since its restart; "
                "append it with a later time, or publish each array by itself",
-               step, name_, ToString(time));
+               step, publication_->RunOf(times.id), ToString(time));
 }
 
 Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,

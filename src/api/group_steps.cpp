@@ -236,7 +236,7 @@ void GroupSteps::Grow(std::int64_t length, Transaction& transaction) const {
   for (const auto* arrays : {&ordered_, &others_}) {
     for (const ArrayInfo& array : *arrays) {
       if (LengthOf(array, dim_) >= length) continue;
-      edit::Resize resize{array.id};
+      edit::Resize resize{array.id, {}, publication_->Follows(array.id)};
       for (const std::string& dim : array.spec.dims)
         resize.shape.push_back(dim == dim_ ? length : -1);
       transaction.edits.emplace_back(std::move(resize));
@@ -271,19 +271,34 @@ bool GroupSteps::BeginsAnew(std::int64_t step, const Transaction& transaction) c
 
 Status GroupSteps::Publish(std::int64_t step, Transaction& transaction) const {
   step = std::min(step, kMaxExtent);
-  UPWELL_TRY(CheckStillHasPlace(step, transaction));
   UPWELL_LET(by_run, InEachRun({step, step + 1}, /*publishes=*/true, transaction));
+  std::set<std::uint64_t> undated;
+  for (const ArrayInfo& array : ordered_) {
+    const std::string& run = publication_->RunOf(array.id);
+    const Range& steps = by_run.at(run).steps;
+    if (array.spec.name != (run.empty() ? dim_ : run + "/" + dim_) || steps.count() != 1) continue;
+    Status place = CheckStillHasPlace(array, steps.start, transaction);
+    // Another part of the commit may give it a new time.
+    const bool is_part = transaction.share || !transaction.tickets.empty();
+    if (!place.ok() && !(is_part && place.code() == Code::kInvalidArgument)) return place;
+    if (!place.ok()) undated.insert(array.id);
+  }
   const bool is_anew = by_run.size() > 1 && BeginsAnew(step, transaction);
   for (const ArrayInfo& array : ordered_) {
     const std::string& run = publication_->RunOf(array.id);
-    const auto& [steps, if_written] = by_run.at(run);
+    const auto& [steps, if_written, passed] = by_run.at(run);
+    if (is_anew && passed.count() > 0)
+      transaction.edits.emplace_back(edit::Publish{array.id, passed.start, passed.count(), true});
     const RangeSet all(steps.start, steps.stop);
     // What a member had before the restart must not come back beside the run's new state.
     const bool spares_old = is_anew && run != name_ && !publication_->IsLabel(array.id);
-    const RangeSet old = spares_old ? all & RangeSet::Of(array.superseded) : RangeSet();
+    const RangeSet old = spares_old
+                             ? all & (RangeSet::Of(array.superseded) | RangeSet::Of(array.mixed))
+                             : RangeSet();
     for (const Range& own : (all - old).Ranges()) {
       transaction.edits.emplace_back(edit::Publish{array.id, own.start, own.count(),
-                                                   if_written || publication_->Follows(array.id)});
+                                                   if_written || publication_->Follows(array.id),
+                                                   undated.contains(array.id)});
     }
     for (const Range& own : old.Ranges())
       transaction.edits.emplace_back(edit::Publish{array.id, own.start, own.count(), true});

@@ -29,6 +29,7 @@ struct RunTimes {
   std::optional<std::int64_t> latest = {};
   std::int64_t written = 0;  // No variable has cells in a step from here on.
   RangeSet published = {}, withdrawn = {}, dropped = {};
+  RangeSet taken = {};                             // Their times are not withdrawn.
   edit::ExpectShape unchanged = {};                // That its times are still these.
   std::map<std::int64_t, long double> times = {};  // By step. In nanoseconds, or in `units`.
   std::optional<Calendar> calendar = {};
@@ -95,6 +96,12 @@ Result<RunTimes> ReadTimes(const Cluster& cluster, const ArrayInfo& coordinate,
   if (redated.runs().contains(0)) found.first = redated.runs().at(0);
   std::ranges::fill(labels | std::views::take(found.first), StepLabel());
   found.length = std::max(std::ssize(labels), LengthAfter(transaction, coordinate));
+  found.taken = RangeSet(0, found.length) - RangeSet::Of(coordinate.withdrawn);
+  for (const Edit& edit : transaction.edits) {
+    if (const auto* take = std::get_if<edit::Take>(&edit);
+        take != nullptr && take->array == coordinate.id)
+      found.taken.Add(take->start, take->stop);
+  }
   found.unchanged = {.array = coordinate.id,
                      .shape_version = coordinate.shape_version,
                      .restarts = coordinate.restarts,
@@ -205,7 +212,10 @@ class MemberClock {
     const auto [from, to] = std::ranges::minmax(member_.times | std::views::values);
     const bool is_as_long = own_.length == member_.length;
     const bool is_as_far = own_.written == member_.written && own_.latest == member_.latest;
-    const bool keeps_up = lies_between ? is_as_far || (publishes && is_as_long)
+    // A crash leaves one of them ahead, but what has been published still tells.
+    const bool has_kept_up = own_.latest && own_.latest == member_.latest &&
+                             (!publishes || member_.written > *member_.latest + 1);
+    const bool keeps_up = lies_between ? is_as_far || has_kept_up || (publishes && is_as_long)
                                        : is_as_long && (to < first || last < from);
     return keeps_up && !SharesATime() && HaveOneRate(own_, member_) &&
            (publishes || member_.times.size() > 1);
@@ -225,6 +235,14 @@ class MemberClock {
       if (direction_ * (time - own_.times.at(step - 1)) > slack_) return index;
     }
     return member_.times.rbegin()->first + 1;
+  }
+
+  // Its steps before `start` that belong to the withdrawn steps just before the group's `step`.
+  Range OfPassedSteps(std::int64_t step, std::int64_t start) const {
+    const RangeSet before = own_.withdrawn & RangeSet(0, step);
+    if (before.empty() || before.stop() != step) return {};
+    const auto first = Boundary(before.runs().rbegin()->first);
+    return {first.ok() ? *first : start, start};
   }
 
   // A member that has published some of these steps since a restart has left the withdrawn ones
@@ -350,7 +368,12 @@ Result<std::map<std::string, MemberSteps>> StepsInMembers(const Cluster& cluster
     UPWELL_LET(end, clock.Boundary(steps.stop));
     if (publishes && clock.Trails(steps.start)) UPWELL_TRY(ExpectNoMoreTimes(member, transaction));
     const Range own{start, std::max(start, end)};
-    found[member.run] = {publishes ? clock.WithoutLeftovers(own) : own};
+    MemberSteps& same = found[member.run] = {publishes ? clock.WithoutLeftovers(own) : own};
+    // A step that an append has taken by its time stands for those that it passed over too.
+    const Range passed = clock.OfPassedSteps(steps.start, start);
+    if (publishes && (lead.taken - lead.published).Touches(steps)) same.passed = passed;
+    if (steps.stop == kMaxExtent && member.published.Touches(passed))
+      same.steps.start = passed.start;
   }
   return found;
 }

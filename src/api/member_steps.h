@@ -11,6 +11,7 @@ namespace upwell {
 struct MemberSteps {
   Range steps;
   bool if_written = false;  // They may be means that the model has yet to compute.
+  Range passed = {};        // Those before, of the group's steps that a rerun may have passed over.
 };
 
 // By run, for those in which `steps` lie at other indices. A step of the group's own run stands for

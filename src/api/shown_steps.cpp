@@ -210,12 +210,14 @@ std::vector<RangeSet> ShownSteps(const ArrayInfo& array, const ShownRuns& runs) 
   std::vector<RangeSet> axes;
   for (std::size_t axis = 0; axis < spec.shape.size(); ++axis) {
     RangeSet& steps = axes.emplace_back(0, spec.shape[axis]);
+    if (const auto stale = array.outdated.find(spec.dims[axis]); stale != array.outdated.end())
+      steps = steps - RangeSet::Of(stale->second);
     const auto found = runs.find(spec.dims[axis]);
     if (spec.scalar || found == runs.end()) continue;
     const ShownRun& run = found->second;
     steps.Intersect(run.labels.contains(array.id) ? RangeSet(0, run.steps.stop()) : run.steps);
   }
-  axes[array.order_dim].Intersect(KeptSteps(array) - StaleSteps(array));
+  axes[array.order_dim].Intersect(KeptSteps(array));
   return axes;
 }
 
@@ -235,7 +237,11 @@ RangeSet UndoneSteps(const ArrayInfo& array) {
   return RangeSet::Of(array.withdrawn) - RangeSet::Of(array.rewritten);
 }
 
-RangeSet StaleSteps(const ArrayInfo& array) { return array.late ? UndoneSteps(array) : RangeSet(); }
+std::map<std::string, RangeSet> StaleSteps(const ArrayInfo& array) {
+  std::map<std::string, RangeSet> stale;
+  for (const auto& [dim, steps] : array.outdated) stale[dim] = RangeSet::Of(steps);
+  return stale;
+}
 
 RangeSet WithheldSteps(const ArrayInfo& array) {
   return {array.published.empty() ? 0 : array.published.back().stop, CountOfSteps(array)};

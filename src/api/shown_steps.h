@@ -50,8 +50,8 @@ RangeSet WrittenSteps(const ArrayInfo& array);
 RangeSet StandingSteps(const ArrayInfo& array);
 // The steps that it has withdrawn and not written again.
 RangeSet UndoneSteps(const ArrayInfo& array);
-// Those, if it is a late variable. They show as fill, since the model may have gone on without it.
-RangeSet StaleSteps(const ArrayInfo& array);
+// As `ArrayInfo::outdated`.
+std::map<std::string, RangeSet> StaleSteps(const ArrayInfo& array);
 // The steps after its own last published one. The public gets none of them, whatever its run shows.
 RangeSet WithheldSteps(const ArrayInfo& array);
 

@@ -1,4 +1,4 @@
-// Keeps a process's exit from tearing OpenSSL down under a thread that is using it.
+// Keeps a process from exiting or forking while another of its threads is inside OpenSSL.
 #pragma once
 
 namespace upwell {
@@ -7,6 +7,9 @@ namespace upwell {
 // Loading Upwell asks it not to, but another library, such as Python's `ssl`, may have started it
 // first. So whatever a client calls in OpenSSL, it calls while one of these exists. An exit waits
 // for those that exist, and any other thread that then makes one sleeps until the process is gone.
+//
+// A fork waits for them too, and holds new ones up meanwhile. Otherwise the child could inherit one
+// of OpenSSL's locks from a thread that it lacks.
 //
 // They may nest. None may last across a wait, or a coroutine's suspension.
 class OpenSslUse {

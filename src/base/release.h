@@ -19,9 +19,10 @@ enum class Level : std::uint32_t {
   kRelease05 = 5,
   kRelease06 = 6,
   kRelease07 = 7,
+  kRelease08 = 8,
 };
 
-inline constexpr Level kNewestLevel = Level::kRelease07;
+inline constexpr Level kNewestLevel = Level::kRelease08;
 // A release replays every level, but appends none below this. So it cannot run beside a release
 // that does not know this one.
 inline constexpr Level kOldestAppendedLevel = Level::kRelease04;

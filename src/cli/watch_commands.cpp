@@ -28,12 +28,12 @@ std::string WhereThePageIs(const ClusterStatus& status) {
   return "";
 }
 
-// Gives the last answer if the cluster is not healthy in time.
-Result<ClusterStatus> AskUntilHealthy(const Target& target, Duration patience) {
+// Gives the last answer if the cluster has not settled in time.
+Result<ClusterStatus> AskUntilSettled(const Target& target, Duration patience) {
   const Progress progress;
   for (const auto deadline = Clock::now() + patience;; std::this_thread::sleep_for(200ms)) {
     auto status = AskStatus(target);
-    const bool settled = status.ok() ? Judge(*status).healthy && status->shards_moving == 0
+    const bool settled = status.ok() ? Judge(*status).settled && status->shards_moving == 0
                                      : status.code() != Code::kUnavailable;
     if (settled || Clock::now() >= deadline) return status;
     progress.Show(
@@ -44,13 +44,14 @@ Result<ClusterStatus> AskUntilHealthy(const Target& target, Duration patience) {
 Status ShowStatus(const Arguments& arguments) {
   UPWELL_LET(patience, Blame("--wait", ParseDuration(ValueOr(arguments, "wait", "0"))));
   UPWELL_LET(target, FindTarget(arguments));
-  UPWELL_LET(status, AskUntilHealthy(target, patience));
+  UPWELL_LET(status, AskUntilSettled(target, patience));
   const Dashboard dashboard = DashboardMaker().Next(status, Clock::now());
   fmt::print("{}", arguments.contains("json")
                        ? StatusJson(status) + "\n"
                        : FormatDashboard(dashboard, false) + WhereThePageIs(status));
-  const bool checking = arguments.contains("check") || arguments.contains("wait");
-  if (dashboard.health.healthy || !checking) return {};
+  if ((dashboard.health.healthy || !arguments.contains("check")) &&
+      (dashboard.health.settled || !arguments.contains("wait")))
+    return {};
   return Error(Code::kUnavailable, "the cluster needs attention");
 }
 

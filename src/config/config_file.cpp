@@ -77,10 +77,17 @@ Result<toml::table> Parse(const std::filesystem::path& path) {
   } catch (const toml::parse_error& error) {
     std::string line;
     for (toml::source_index i = 0; i < error.source().begin.line; ++i) std::getline(text, line);
-    return AtLine(error.source(),
-                  Error(Code::kInvalidArgument,
-                        "{:?} is not TOML, which is UTF-8 and quotes its text and sizes: {}",
-                        line.substr(0, line.find('\r')), error.description()));
+    // The file may be a token or a key, and the parser's own words quote it too.
+    const bool is_setting =
+        line.find('[') != line.npos || line.find('=') < line.find_last_not_of("=\r");
+    return AtLine(
+        error.source(),
+        is_setting
+            ? Error(Code::kInvalidArgument,
+                    "{:?} is not TOML, which is UTF-8 and quotes its text and sizes: {}",
+                    line.substr(0, line.find('\r')), error.description())
+            : Status(Code::kInvalidArgument,
+                     "this is not TOML, which is UTF-8 and has lines such as memory = \"4GiB\""));
   }
 }
 

@@ -29,7 +29,8 @@ Result<Arguments> MergeFileAndFlags(const Arguments& arguments) {
 Status WorkOutAddresses(Settings& settings) {
   NodeOptions& node = settings.node;
   const Address listen = *ParseAddress(node.listen);
-  if (node.machine.empty()) node.machine = HostName();
+  settings.machine_is_guessed = node.machine.empty();
+  if (settings.machine_is_guessed) node.machine = HostName();
   node.boot_id = BootId();
   node.network_stack = NetworkStackId();
   if (node.address.empty()) {

@@ -17,6 +17,7 @@ inline constexpr std::int64_t kLeastDiskBytes = 16 * kMiB;
 
 struct Settings {
   NodeOptions node = {.listen = "127.0.0.1:7400"};
+  bool machine_is_guessed = false;     // It is the host's name, since none was set.
   std::string http;                    // Empty: a port that follows from `node.listen`.
   std::int64_t nodes_per_machine = 0;  // Zero: `DivideMachine` chooses.
   std::string credentials;

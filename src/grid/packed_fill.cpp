@@ -38,13 +38,19 @@ Result<std::string> FillOfBarePacking(const ArraySpec& spec) {
   return (is_wide ? "\x02" : "\x01") + zero.substr(2) + "\x80";
 }
 
+bool UnpacksItsFill(const ArraySpec& spec) {
+  const bool is_zero = spec.fill_value.find_first_not_of('\0') == std::string::npos;
+  return CountsInIntegers(spec.dtype) && HasFactors(spec.attributes) &&
+         (is_zero || !IsHandMade(spec)) &&
+         std::ranges::count(MarkersOf(spec.attributes, spec.dtype), spec.fill_value) == 0;
+}
+
 Status CheckMayBeUnwritten(const ArraySpec& spec) {
-  if (IsHandMade(spec) || !CountsInIntegers(spec.dtype) || !HasFactors(spec.attributes) ||
-      std::ranges::count(MarkersOf(spec.attributes, spec.dtype), spec.fill_value) > 0)
-    return {};
+  if (!UnpacksItsFill(spec)) return {};
   return Error(Code::kInvalidArgument,
                "'{}' is packed with no marker, so its unwritten cells would read as values; "
-               "append its steps, or first set its attribute _FillValue to its fill_value",
+               "append its steps, or if no value has the count of its fill_value, first set its "
+               "attribute _FillValue to that",
                spec.name);
 }
 

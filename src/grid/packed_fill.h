@@ -18,8 +18,12 @@ bool IsHandMade(const ArraySpec& spec);
 // netCDF's default fill, for a bare packing that is made by hand. Bytes have no count to spare.
 Result<std::string> FillOfBarePacking(const ArraySpec& spec);
 
-// For an array that is to grow by cells that nobody writes. A file's packing may use every count,
-// so none can be taken for a marker unasked.
+// Whether it is packed, and readers would unpack its fill to a value. Such an array must have no
+// cell that nobody wrote. The log judges by this.
+bool UnpacksItsFill(const ArraySpec& spec);
+
+// For an array that is to grow by cells that nobody writes. A packing may use every count, so
+// none can be taken for a marker unasked.
 Status CheckMayBeUnwritten(const ArraySpec& spec);
 
 }  // namespace upwell

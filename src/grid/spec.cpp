@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/locale/utf.hpp>
 #include <ranges>
 
@@ -18,6 +19,9 @@
 
 namespace upwell {
 namespace {
+
+// Notes beyond this count like other attributes, since a client may set them too.
+constexpr std::int64_t kRoomForNotesBytes = 64 * kKiB;
 
 template <typename... Args>
 Status Invalid(fmt::format_string<Args...> format, Args&&... args) {
@@ -138,8 +142,18 @@ Status CheckFields(const ArraySpec& spec) {
                    spec.dtype, cell_bytes);
   }
   UPWELL_TRY(CodecNamed(spec.codec));
-  UPWELL_TRY(CheckKeptBits(spec));
-  return CheckAttributes(spec.attributes);
+  return CheckKeptBits(spec);
+}
+
+// Whether the log may set it unasked. See log/records/declarations.h.
+bool IsNoteOfLog(std::string_view key) {
+  static constexpr auto kNotes = std::to_array<std::string_view>(
+      {"cycle_members", "due_cycles", "finished", "id", "inferred_members", "kept", "made_steps",
+       "members", "order", "shared_window"});
+  constexpr std::string_view kPrefix = "upwell:";
+  if (!key.starts_with(kPrefix)) return false;
+  key.remove_prefix(kPrefix.size());
+  return key.starts_with("own_steps:") || std::ranges::count(kNotes, key) > 0;
 }
 
 Status AboutArray(const ArraySpec& spec, const Status& status) {
@@ -185,21 +199,23 @@ Status CheckName(std::string_view name) {
   return {};
 }
 
-Status CheckAttributes(const Attributes& attributes) {
+Status CheckAttributes(const Attributes& attributes, Level level) {
   std::int64_t bytes = 0;
-  for (const auto& [key, value] : attributes) bytes += std::ssize(key) + std::ssize(value);
-  UPWELL_TRY(CheckAttributeBytes(bytes));
+  std::int64_t note_bytes = 0;
+  for (const auto& [key, value] : attributes) {
+    bytes += std::ssize(key) + std::ssize(value);
+    if (IsNoteOfLog(key)) note_bytes += std::ssize(key) + std::ssize(value);
+  }
+  if (level >= Level::kRelease08) bytes -= std::min(note_bytes, kRoomForNotesBytes);
+  if (bytes > kMaxAttributeBytes) {
+    return Error(Code::kLimitExceeded,
+                 "the attributes take {} bytes, and the limit is {}: store large values as arrays",
+                 bytes, kMaxAttributeBytes);
+  }
   for (const auto& [key, value] : attributes) {
     if (!IsUtf8(key) || !IsUtf8(value)) return Invalid("the attribute {:.64?} is not UTF-8", key);
   }
   return {};
-}
-
-Status CheckAttributeBytes(std::int64_t bytes) {
-  if (bytes <= kMaxAttributeBytes) return {};
-  return Error(Code::kLimitExceeded,
-               "the attributes take {} bytes, and the limit is {}: store large values as arrays",
-               bytes, kMaxAttributeBytes);
 }
 
 Result<ArraySpec> CompleteSpec(ArraySpec spec) {
@@ -211,7 +227,12 @@ Result<ArraySpec> CompleteSpec(ArraySpec spec) {
   return spec;
 }
 
-Status CheckSpec(const ArraySpec& spec) {
+Status CheckSpec(const ArraySpec& spec, Level level) {
+  UPWELL_TRY(CheckForm(spec));
+  return AboutArray(spec, CheckAttributes(spec.attributes, level));
+}
+
+Status CheckForm(const ArraySpec& spec) {
   UPWELL_TRY(CheckName(spec.name));
   return AboutArray(spec, CheckFields(spec));
 }

@@ -5,6 +5,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/release.h"
 #include "grid/layout.h"
 #include "upwell/array_spec.h"
 #include "upwell/result.h"
@@ -18,9 +19,9 @@ Result<Codec> CodecNamed(std::string_view name);
 Status CheckLabel(std::string_view what, std::string_view text);
 // A name is a label in which "/" separates non-empty parts.
 Status CheckName(std::string_view name);
-Status CheckAttributes(const Attributes& attributes);
-// For a caller that would otherwise copy or convert a huge value first.
-Status CheckAttributeBytes(std::int64_t bytes);
+// The log adds notes to attributes that may be full already. So from level 8 on, those have a room
+// of their own, and whatever has got some can still be edited and copied.
+Status CheckAttributes(const Attributes& attributes, Level level = kNewestLevel);
 
 // Fills every empty field, then checks the whole. Chunks default to 1 to 4 MiB, floats fill with
 // NaN, the order is the time dimension or else the first, and the default partition is never the
@@ -28,10 +29,12 @@ Status CheckAttributeBytes(std::int64_t bytes);
 Result<ArraySpec> CompleteSpec(ArraySpec spec);
 
 // Checks a complete spec against base/limits.h. Every node runs this on log records, so it must
-// give the same answer in every release.
-Status CheckSpec(const ArraySpec& spec);
+// give the same answer for a level in every release.
+Status CheckSpec(const ArraySpec& spec, Level level = kNewestLevel);
+// The same without the attributes. This is what it takes to name the array and address its cells.
+Status CheckForm(const ArraySpec& spec);
 
-// Requires a spec that passes `CheckSpec`. Leaves the shard fields for the caller.
+// Requires a spec that passes `CheckForm`. Leaves the shard fields for the caller.
 Layout LayoutOf(const ArraySpec& spec, ArrayId id);
 
 // kInvalidArgument for a wrong rank or step, kOutOfRange unless 0 <= start <= stop <= extent.

@@ -29,6 +29,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::size_t kSecretBytes = 32;
 constexpr std::size_t kMinTokenBytes = 16;
 constexpr std::size_t kMaxTokenBytes = 1024;
 constexpr const char* kTokenFile = "token";
@@ -61,9 +62,18 @@ bool AnyExists(const TlsFiles& files) {
 }
 
 std::string NewToken() {
-  std::array<unsigned char, 32> secret{};
+  std::array<unsigned char, kSecretBytes> secret{};
   UPWELL_CHECK(getentropy(secret.data(), secret.size()) == 0, "the kernel gave no random bytes");
   return fmt::format("{:02x}\n", fmt::join(secret, ""));
+}
+
+// Whether a message that quoted the text might give one of `NewToken`'s away.
+bool HoldsToken(std::string_view text) {
+  std::size_t digits = 0;
+  return std::ranges::any_of(text, [&](char c) {
+    digits = absl::ascii_isxdigit(c) ? digits + 1 : 0;
+    return digits == 2 * kSecretBytes;
+  });
 }
 
 Status WriteSecret(const fs::path& path, const std::string& text) {
@@ -269,6 +279,11 @@ void RemoveUserCredentials(const fs::path& directory) {
 TlsFiles EtcdServerFiles(const fs::path& role_directory) { return FilesIn(role_directory); }
 
 Result<Credentials> LoadCredentials(const fs::path& role_directory) {
+  if (HoldsToken(role_directory.native()) && !Exists(role_directory)) {
+    return Status(Code::kPermissionDenied,
+                  "the credentials look like a token, or a directory that is missing; name the "
+                  "directory that holds the file `token`");
+  }
   UPWELL_LET(token, ReadToken(role_directory / kTokenFile));
   Credentials credentials{std::move(token)};
 

@@ -1,6 +1,7 @@
 // TLS among clients and nodes.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -23,8 +24,13 @@ struct TlsFiles {
 
 class TlsContext;
 
-// Trusts `files.authority` alone. Those who only connect leave the other two empty.
-Result<std::shared_ptr<const TlsContext>> LoadTlsContext(const TlsFiles& files);
+// One key of AES-GCM may seal 2^24.5 records (RFC 8446, section 5.5), and OpenSSL does not count.
+inline constexpr std::int64_t kRecordsPerKey = std::int64_t{1} << 22;
+
+// Trusts `files.authority` alone. Those who only connect leave the other two empty. A connection
+// renews the keys of both its ends once `records_per_key` have gone either way.
+Result<std::shared_ptr<const TlsContext>> LoadTlsContext(
+    const TlsFiles& files, std::int64_t records_per_key = kRecordsPerKey);
 // The same, but those who connect must show a certificate too.
 Result<std::shared_ptr<const TlsContext>> LoadMutualTlsContext(const TlsFiles& files);
 

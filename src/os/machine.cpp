@@ -1,19 +1,24 @@
 #include "os/machine.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <linux/magic.h>
 #include <netdb.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
 #include <climits>
 #include <fstream>
 #include <memory>
+#include <set>
 #include <sstream>
 
 #include "host/posix.h"
 
 namespace upwell {
 namespace {
+
+constexpr const char* kBootIdFile = "/proc/sys/kernel/random/boot_id";
 
 // Gives zero, or the error of `getaddrinfo`.
 int LookUp(const std::string& host, int family) {
@@ -36,8 +41,45 @@ std::string HostName() {
 
 std::string BootId() {
   std::string id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  std::ifstream(kBootIdFile) >> id;
   return id;
+}
+
+bool BootIdIsHidden() {
+  struct statfs facts{};
+  return statfs(kBootIdFile, &facts) != 0 || facts.f_type != PROC_SUPER_MAGIC || BootId().empty();
+}
+
+bool MayBeVirtualMachine() {
+  std::ifstream processors("/proc/cpuinfo");
+  for (std::string line; std::getline(processors, line);) {
+    if (line.starts_with("flags")) return line.find(" hypervisor") != std::string::npos;
+  }
+  return true;
+}
+
+// Only root can read the UUID, but EC2 puts the instance's id in the tag.
+std::string HardwareId() {
+  const auto word_in = [](const std::filesystem::path& file) {
+    std::string word;
+    std::ifstream(file) >> word;
+    return word;
+  };
+  std::set<std::string> words{word_in("/sys/class/dmi/id/product_uuid"),
+                              word_in("/sys/class/dmi/id/board_asset_tag")};
+  std::error_code none;
+  for (const auto& interface : std::filesystem::directory_iterator("/sys/class/net", none)) {
+    // The addresses of other interfaces may be drawn at each boot.
+    if (word_in(interface.path() / "addr_assign_type") == "0" &&
+        exists(interface.path() / "device", none))
+      words.insert(word_in(interface.path() / "address"));
+  }
+  return fmt::format("{}", fmt::join(words, ""));
+}
+
+Duration WallClockLead() {
+  const Duration wall = std::chrono::system_clock::now().time_since_epoch();
+  return wall - BootTime().time_since_epoch();
 }
 
 std::string NetworkStackId() {

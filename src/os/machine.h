@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "base/time.h"
 #include "host/address.h"
 
 namespace upwell {
@@ -13,6 +14,19 @@ std::string HostName();
 
 // Names this run of the kernel, and is the same in all of its containers. Empty if it is hidden.
 std::string BootId();
+
+// Whether that id may be this container's alone. LXC mounts a random one over the kernel's.
+bool BootIdIsHidden();
+
+// Whether this is a virtual machine, or the processor does not say.
+bool MayBeVirtualMachine();
+
+// Stays through reboots, but differs in a virtual machine's clone, unless the hypervisor has copied
+// its addresses and its UUID too. Empty in most containers.
+std::string HardwareId();
+
+// The wall clock less the clock that counts from the boot.
+Duration WallClockLead();
 
 // Differs between any two places where the same port can be taken at one time. Empty if unknown.
 std::string NetworkStackId();

@@ -16,11 +16,13 @@ namespace {
 constexpr int kPatienceWhenOutnumbered = 8;
 // A member that only others can reach still serves, but cannot join a shard or finish write-back.
 constexpr int kPatienceInDoubt = 4;
-// A disk that lags for this many timeouts is bad, unless most do.
+// A disk that lags for this many timeouts is bad.
 constexpr int kSlowDiskTimeouts = 2;
 // Idle peers have no lag, so they say nothing of what a load does to a disk. Every write goes to
 // two nodes, so load shows in at least one more. Such disks get this many timeouts.
 constexpr int kSlowDiskTimeoutsInCompany = 10;
+// If most lag, that is load, unless it lasts this long and others keep up. One rack may have most.
+constexpr int kSlowDiskTimeoutsAmongMost = 15;
 // So is one whose syncs take half a timeout, and this many times as long as most do, for this many
 // timeouts on end.
 constexpr int kSlowSyncFactor = 8;
@@ -66,10 +68,14 @@ void FailureDetector::SilentSince(MemberId member, MonotonicTime since) {
 
 bool FailureDetector::DiskIsBad(const Record& record, MonotonicTime now) const {
   const bool in_company = lagged_at_.size() > 1 && !Sabotaged("blame-loaded-disk");
-  const int timeouts = in_company ? kSlowDiskTimeoutsInCompany : kSlowDiskTimeouts;
   const bool most_lag = in_company && 2 * lagged_at_.size() > records_.size();
+  const int timeouts = most_lag     ? kSlowDiskTimeoutsAmongMost
+                       : in_company ? kSlowDiskTimeoutsInCompany
+                                    : kSlowDiskTimeouts;
+  const bool has_stand_ins = !most_lag || records_.size() >= lagged_at_.size() + kFewestCopies;
   return record.vitals.disk_failed() || slow_disks_.contains(MemberId{record.vitals.member()}) ||
-         (!most_lag && Duration(record.vitals.disk_lag_ns()) > timeouts * adaptive_.Timeout(now));
+         (has_stand_ins &&
+          Duration(record.vitals.disk_lag_ns()) > timeouts * adaptive_.Timeout(now));
 }
 
 // Every node syncs its bookmark whether or not it is written to, so idle ones can be compared too.

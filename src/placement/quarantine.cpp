@@ -9,6 +9,14 @@
 namespace upwell {
 namespace {
 
+// A node that is out has no load that would explain so long a silence.
+constexpr int kTimeoutsUntilDead = 4;
+
+bool HasDied(const Evidence& evidence, NodeId node, Duration timeout) {
+  return evidence.Count(node, pb::Sighting::CRASHED) >= kObserversToAgree ||
+         evidence.SilentFor(node) > kTimeoutsUntilDead * timeout;
+}
+
 // Null if it seems well.
 const char* Symptom(const Evidence& evidence, NodeId node) {
   const bool late = evidence.Count(node, pb::Sighting::LATE) >= kObserversToAgree;
@@ -21,14 +29,15 @@ const char* Symptom(const Evidence& evidence, NodeId node) {
              : "it answers far more slowly than other nodes that do as much work";
 }
 
-// Where more than a few seem sick, the fault is more likely in the verdicts.
-bool CanBeSpared(const LogState& state, NodeId node, std::set<NodeId> usable,
-                 std::set<NodeId> fit) {
+// Where more than a few seem sick, the fault is more likely in the verdicts. But as many machines
+// may be sick as the copies outlast, and one that has died since is no sign of a wrong verdict.
+bool CanBeSpared(const LogState& state, const Evidence& evidence, NodeId node,
+                 std::set<NodeId> usable, Duration timeout) {
   if (Sabotaged("quarantine-without-limit")) return true;
   const bool several_machines = SpanMachines(state, usable);
   // The nodes of one machine fall sick together.
   const auto out = std::ranges::count_if(state.nodes, [&](const auto& other) {
-    return !other.second.quarantine.empty() &&
+    return !other.second.quarantine.empty() && !HasDied(evidence, other.first, timeout) &&
            !(several_machines && state.ShareMachine(node, other.first));
   });
   const auto has_other_server = [&](const ShardEntry& shard) {
@@ -37,10 +46,12 @@ bool CanBeSpared(const LogState& state, NodeId node, std::set<NodeId> usable,
     });
   };
   // A node that is shunned for a past fault of its disk gets shards again once it is needed.
-  usable.merge(fit);
+  usable.merge(evidence.Fit(timeout / 2));
   usable.erase(node);
-  return out <= std::min<std::int64_t>(std::ssize(state.nodes) / 8, 3) &&
-         CanTakeWrites(state, usable) && std::ranges::all_of(state.shards, has_other_server);
+  const auto most_out = std::max<std::int64_t>(
+      std::min<std::int64_t>(std::ssize(state.nodes) / 8, 3) + 1, state.copies() - 1);
+  return out < most_out && CanTakeWrites(state, usable) &&
+         std::ranges::all_of(state.shards, has_other_server);
 }
 
 }  // namespace
@@ -91,7 +102,7 @@ std::vector<pb::Quarantine> Quarantine::Review(const LogState& state, const Evid
     record.is_out = is_out;
     // One at a time, since each verdict changes who can be spared.
     if (symptom != nullptr && record.sick_for == patience && verdicts.empty() && !all_needed &&
-        CanBeSpared(state, id, usable, evidence.Fit(timeout_ / 2))) {
+        CanBeSpared(state, evidence, id, usable, timeout_)) {
       decide(id, symptom);
     }
   }

@@ -4,6 +4,7 @@
 
 #include "log/state/missed_pieces.h"
 #include "node/archive/archive_names.h"
+#include "node/archive/kept_roots.h"
 #include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
 #include "recovery/attached_arrays.h"
@@ -103,26 +104,24 @@ Task<Status> CheckIsNotBehind(Archive& destination, const Point& point) {
                   "cluster was put back to an earlier state; choose a new one");
 }
 
-ShardRoot RootIn(const LogState& point, std::size_t shard) {
-  return {static_cast<ShardId>(shard), point.shards[shard].revision, point.shards[shard].root};
-}
-
 // Nothing is deleted that a later point could need, so a backup that pauses here cannot harm one
-// that breaks its lock.
+// that breaks its lock. Unless it `frees`, it only gives parity to the packs that lack it. Fails
+// with kDataLoss if a kept point is bad: someone may yet mend that, so all stays until it expires.
 Task<Status> Prune(Archive& destination, const LogState& newest, const std::vector<Version>& kept,
+                   bool frees,
                    std::function<Task<Status>(ShardRoot, std::vector<ShardRoot>)> prune_shard) {
-  std::vector<std::vector<ShardRoot>> roots(newest.shards.size());
+  std::vector<std::vector<ShardRoot>> earlier(newest.shards.size());
   std::vector<LogState> points{newest};
   for (const Version taken_at : kept) {
-    Result<LogState> state = co_await ReadRecoveryPoint(destination, taken_at);
-    // Someone may yet mend it, so all stays until it has expired.
-    if (!state.ok()) co_return state.code() == Code::kDataLoss ? Status() : state.status();
-    points.push_back(*std::move(state));
-    for (std::size_t i = 0; i < roots.size(); ++i) roots[i].push_back(RootIn(points.back(), i));
+    UPWELL_CO_LET(state, co_await ReadRecoveryPoint(destination, taken_at));
+    for (const ShardRoot& root : RootsToKeep(state)) earlier[Raw(root.shard)].push_back(root);
+    points.push_back(std::move(state));
   }
-  UPWELL_CO_TRY(co_await PruneManifests(destination, points));
+  if (frees) UPWELL_CO_TRY(co_await PruneManifests(destination, points));
+  std::vector<ShardRoot> roots = RootsToKeep(newest);
   co_return co_await ForEach(roots.size(), kShardsAtOnce, [&](std::size_t i) {
-    return prune_shard(RootIn(newest, i), roots[i]);
+    if (!frees) roots[i].holds.push_back({Version{}, kLatest});
+    return prune_shard(roots[i], earlier[i]);
   });
 }
 
@@ -146,10 +145,15 @@ Task<Status> Publish(Runtime& runtime, Archive& destination, const Point& point,
   }
   UPWELL_CO_LET(kept, co_await ExpireMoments(runtime, destination, point.taken_at, options.keep));
   backup.moment_count = static_cast<std::size_t>(kept.moment_count) + 1;
-  const Status pruned = co_await Prune(destination, point.state, kept.taken_at,
+  // If no moment has expired, all that shows one of them may be out of sight.
+  const std::string debt = fmt::format("{}upwell-unfreed", kBackupFolder);
+  if (kept.has_expired) std::ignore = co_await destination.Put(debt, {});
+  const bool frees = kept.has_expired || (co_await destination.Get(debt, 0, 1)).ok();
+  const Status pruned = co_await Prune(destination, point.state, kept.taken_at, frees,
                                        std::bind_front(&ShardCopier::Prune, &copier));
+  if (pruned.ok() && frees) std::ignore = co_await destination.Remove(debt);
   // An earlier moment that cannot be read, as in cold storage, may need any object.
-  if (pruned.code() != Code::kIoError) co_return pruned;
+  if (pruned.code() != Code::kIoError && pruned.code() != Code::kDataLoss) co_return pruned;
   backup.why_unfreed = pruned.message();
   co_return Status();
 }
@@ -162,22 +166,29 @@ Task<Status> MakeRoom(Runtime& runtime, Archive& destination, const Point& point
   const Version after{Raw(point.taken_at) + 1};
   UPWELL_CO_LET(
       kept, co_await ExpireMoments(runtime, destination, after, std::min(keep, INT_MAX - 1) + 1));
-  co_return co_await Prune(destination, point.state, kept.taken_at,
-                           std::bind_front(&ShardCopier::MakeRoomFor, &copier));
+  const Status pruned = co_await Prune(destination, point.state, kept.taken_at, /*frees=*/true,
+                                       std::bind_front(&ShardCopier::MakeRoomFor, &copier));
+  co_return pruned.code() == Code::kDataLoss ? Status() : pruned;
 }
 
 Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier,
                                const BackupOptions& options) {
   Backup backup{.version = point.version, .array_count = point.catalog->CountVisibleArrays()};
+  const std::vector<ShardRoot> roots = RootsToKeep(point);
   std::int64_t done = 0;
   UPWELL_CO_TRY(
       co_await ForEach(point.shards.size(), kShardsAtOnce, [&](std::size_t i) -> Task<Status> {
-        UPWELL_CO_TRY(co_await copier.Copy(RootIn(point, i), backup));
+        UPWELL_CO_TRY(co_await copier.Copy(roots[i], backup));
         if (options.on_progress) options.on_progress(++done, std::ssize(point.shards));
         co_return Status();
       }));
   backup.copied_bytes = copier.copied_bytes();
   backup.attached = ListAttached(*point.catalog);
+  const MissedPieces missed(*point.catalog);
+  for (const auto& [key, piece] : point.lost) {
+    if (missed.IsOnlyInHistory(*piece))
+      backup.with_holes_in_history.insert(point.catalog->FindReadable(key.chunk)->spec.name);
+  }
   co_return backup;
 }
 
@@ -316,6 +327,10 @@ std::string ToString(const Backup& backup) {
   if (!backup.why_unfreed.empty())
     text += fmt::format("Unneeded objects are left for a later backup to free: {}.\n",
                         backup.why_unfreed);
+  for (const std::string& name : backup.with_holes_in_history) {
+    text += fmt::format(
+        "The history of '{}' lacks a write that no running node has; see `upwell lost`.\n", name);
+  }
   text += DescribeAttached("The backup does not hold", backup.attached);
   for (const std::string& line : backup.damage) text += line + ".\n";
   return text;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,9 +29,10 @@ struct Backup {
   std::int64_t size_bytes = 0;
   std::int64_t copied_bytes = 0;
   std::size_t moment_count = 0;
-  std::vector<std::string> damage;    // What neither the archive nor the destination has whole.
-  std::vector<std::string> attached;  // The arrays whose source files it does not hold.
-  std::string why_unfreed = {};       // Empty unless an I/O error kept it from freeing objects.
+  std::vector<std::string> damage;  // What neither the archive nor the destination has whole.
+  std::set<std::string> with_holes_in_history;  // Arrays whose moments lack a lost write.
+  std::vector<std::string> attached;            // The arrays whose source files it does not hold.
+  std::string why_unfreed = {};  // Empty unless an unreadable moment kept it from freeing.
 };
 
 // `destination` must be unused, or hold a backup of the same life of this cluster, to which it

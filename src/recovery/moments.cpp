@@ -74,6 +74,18 @@ Task<Result<std::optional<BackupMoment>>> FindUnstamped(Runtime& runtime, Archiv
   co_return missing.empty() ? std::optional(BackupMoment{taken_at, point->version}) : none;
 }
 
+Task<Status> RemoveMoment(Archive& backup, Version taken_at, std::span<const BackupMoment> stamps) {
+  std::set<std::string> names;
+  for (const BackupMoment& stamp : stamps) {
+    if (stamp.taken_at != taken_at) continue;
+    for (const std::string& copy : StampCopies(stamp)) names.insert(copy);
+  }
+  for (const std::string& name : names) UPWELL_CO_TRY(co_await backup.Remove(name));
+  for (const std::string& copy : RecoveryPointCopies(taken_at))
+    UPWELL_CO_TRY(co_await backup.Remove(copy));
+  co_return Status();
+}
+
 class EarlierArchive final : public Archive {
  public:
   EarlierArchive(std::shared_ptr<Archive> backup, Version taken_at)
@@ -132,12 +144,19 @@ Task<Status> StampMoment(Archive& backup, BackupMoment moment) {
 Task<Result<KeptPoints>> ExpireMoments(Runtime& runtime, Archive& backup, Version newest,
                                        int keep) {
   UPWELL_CO_LET(points, co_await ListStampedPoints(backup));
+  UPWELL_CO_LET(stamps, co_await ListStamps(backup));
+  // A stamp goes before its point, so one without a point shows that the point is out of sight.
+  std::set<Version> unseen;
+  for (const BackupMoment& stamp : stamps) {
+    if (points.try_emplace(stamp.taken_at, stamp).second) unseen.insert(stamp.taken_at);
+  }
   KeptPoints kept;
   for (const auto& [taken_at, moment] : points) {
     if (taken_at >= newest) continue;
     if (kept.moment_count + 1 >= keep) {
-      for (const std::string& copy : RecoveryPointCopies(taken_at))
-        UPWELL_CO_TRY(co_await backup.Remove(copy));
+      UPWELL_CO_TRY(co_await RemoveMoment(backup, taken_at, stamps));
+      std::erase_if(stamps, [&](const BackupMoment& stamp) { return stamp.taken_at == taken_at; });
+      kept.has_expired |= !unseen.contains(taken_at);
       continue;
     }
     kept.taken_at.push_back(taken_at);
@@ -148,16 +167,20 @@ Task<Result<KeptPoints>> ExpireMoments(Runtime& runtime, Archive& backup, Versio
     }
     ++kept.moment_count;
   }
-  UPWELL_CO_LET(stamps, co_await ListStamps(backup));
   for (const BackupMoment& stamp : stamps) {
-    if (stamp.taken_at < newest && std::ranges::count(kept.taken_at, stamp.taken_at) == 0) {
-      for (const std::string& copy : StampCopies(stamp))
-        UPWELL_CO_TRY(co_await backup.Remove(copy));
-    } else if (std::ranges::count(stamps, stamp.taken_at, &BackupMoment::taken_at) == 1) {
+    if (std::ranges::count(stamps, stamp.taken_at, &BackupMoment::taken_at) == 1)
       UPWELL_CO_TRY(co_await PutCopies(backup, StampCopies(stamp), {}));
-    }
   }
   co_return kept;
+}
+
+Task<Result<std::set<Version>>> ListPointsAndStamps(Archive& backup) {
+  UPWELL_CO_LET(points, co_await ListStampedPoints(backup));
+  UPWELL_CO_LET(stamps, co_await ListStamps(backup));
+  std::set<Version> all;
+  for (const auto& [taken_at, moment] : points) all.insert(taken_at);
+  for (const BackupMoment& stamp : stamps) all.insert(stamp.taken_at);
+  co_return all;
 }
 
 std::unique_ptr<Archive> AsOf(std::shared_ptr<Archive> backup, Version taken_at) {

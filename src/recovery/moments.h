@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "log/state/state.h"
@@ -32,11 +33,16 @@ Task<Status> StampMoment(Archive& backup, BackupMoment moment);
 struct KeptPoints {
   std::vector<Version> taken_at;
   int moment_count = 0;  // The others lack both a stamp and an object, which someone may put back.
+  bool has_expired = false;  // It has removed a point.
 };
 
 // Of the points before `newest`, removes those older than the last `keep - 1` moments, and gives
-// the rest. Stores again the stamps that their moments have lost.
+// the rest. A stamp counts for its point even if that is not listed. Stores again the stamps that
+// their moments have lost.
 Task<Result<KeptPoints>> ExpireMoments(Runtime& runtime, Archive& backup, Version newest, int keep);
+
+// When each point was taken that is listed, or of which a stamp is.
+Task<Result<std::set<Version>>> ListPointsAndStamps(Archive& backup);
 
 // The backup as it was when that moment was its newest. It is only for reading.
 std::unique_ptr<Archive> AsOf(std::shared_ptr<Archive> backup, Version taken_at);

@@ -9,6 +9,7 @@
 #include "node/archive/archive_names.h"
 #include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
+#include "node/replica/notary.h"
 #include "recovery/attached_arrays.h"
 #include "tiers/archive/archive_index.h"
 #include "tiers/archive/moved_images.h"
@@ -23,6 +24,7 @@ constexpr std::int64_t kIndexCacheBytes = 16 * kMiB;
 constexpr std::size_t kShardsInFlight = 16;
 // Long enough for a running cluster to replace its committer and go on with its pulses.
 constexpr Duration kWatchTime = 3 * kPulsePeriod + 1s;
+static_assert(kWatchTime >= kPanelFadesAfter, "no note reaches the notaries of the life before");
 // A stopped cluster's last requests may still be on their way to the archive. So a change within
 // this time only starts the recovery afresh.
 constexpr Duration kStragglerTime = 2 * kPulsePeriod;
@@ -60,6 +62,11 @@ Task<Status> NoteMissingObjects(Runtime& runtime, Archive& archive, const LogSta
       });
 }
 
+// An operator ends a hold by deleting it, so one lost object must not look like that.
+Task<Status> PutHold(Archive& archive, ShardId shard, Revisions hold) {
+  return PutCopies(archive, {HoldName(shard, hold), HoldName(shard, hold) + ".copy"}, {});
+}
+
 // What was archived after the point is all that is left of those writes, though no root names it.
 // A revision that only moved images of the point is not held, or they could never be freed.
 Task<Status> HoldLaterObjectsOf(PageStore& pages, ShardRoot root, Version through, Version stop) {
@@ -77,10 +84,10 @@ Task<Status> HoldLaterObjectsOf(PageStore& pages, ShardRoot root, Version throug
       const Revisions before{std::exchange(hold.first, Version{Raw(move) + 1}), move};
       if (std::ranges::any_of(packs,
                               [&](const ListedPack& pack) { return before.Covers(pack.id()); }))
-        UPWELL_CO_TRY(co_await pages.archive().Put(HoldName(root.shard, before), {}));
+        UPWELL_CO_TRY(co_await PutHold(pages.archive(), root.shard, before));
     }
   }
-  co_return co_await pages.archive().Put(HoldName(root.shard, hold), {});
+  co_return co_await PutHold(pages.archive(), root.shard, hold);
 }
 
 Task<Status> HoldLaterObjects(Runtime& runtime, Archive& archive, const LogState& point,
@@ -213,9 +220,10 @@ Task<Status> NoteMissing(Runtime& runtime, Archive& archive, const LogState& poi
 // that a disk, a client or a stray node remembers can pass for something new.
 LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, RecoveredNodes nodes) {
   const Version start = FirstVersionOfEra(era);
+  pb::Found::Undone& undone = *state.found.add_undone();
+  undone.set_life(state.found.life());
   state.found.set_era(era);
   state.found.set_life(life);
-  pb::Found::Undone& undone = *state.found.add_undone();
   undone.set_after(Raw(state.version));
   undone.set_before(Raw(start));
   // The point may predate the shards' first homes, and some founders may be gone since.

@@ -12,6 +12,7 @@
 #include "grid/reference.h"
 #include "grid/spec.h"
 #include "log/apply/level.h"
+#include "log/datasets/attempt_book.h"
 #include "log/datasets/cover.h"
 #include "log/datasets/kept.h"
 #include "log/datasets/step_rules.h"
@@ -88,14 +89,25 @@ Transaction StepStatesOf(const ArrayEntry& array, const ArrayEntry& copy) {
   }
   for (const Range& run : array.published.Ranges())
     marks.edits.emplace_back(edit::Publish{id, run.start, run.count()});
-  for (const auto& [axis, rerun] : array.steps.reruns) {
-    marks.edits.emplace_back(edit::Unpublish{id, 0, /*keep_cells=*/true, rerun.superseded.Ranges(),
-                                             rerun.mixed.Ranges(), axis});
-  }
   // A window of level 4 may have dropped steps past the array's end.
   for (const Range& run : array.dropped.Ranges()) {
     if (run.start < length)
       marks.edits.emplace_back(edit::Drop{id, run.start, std::min(run.stop, length)});
+  }
+  return marks;
+}
+
+// They come once all arrays have their cells and steps, or the log would judge those by them.
+Transaction AttemptsOf(const std::shared_ptr<const ArrayEntry>& array, std::uint64_t copy,
+                       AttemptBook& book) {
+  Transaction marks;
+  for (const auto& [axis, stored] : array->steps.reruns) {
+    const RerunMarks& rerun = book.SheetOf({array, axis}).marks;  // It converts older ones.
+    edit::Unpublish own{
+        copy, 0, /*keep_cells=*/true, rerun.superseded.Ranges(), rerun.mixed.Ranges(), axis};
+    own.asked = rerun.asked.value_or(RangeSet()).Ranges();
+    own.restarted_from = rerun.from;
+    marks.edits.emplace_back(std::move(own));
   }
   return marks;
 }
@@ -372,8 +384,11 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
         last.emplace_back(edit::SetAttributes{.group = group.name, .set = retention});
       UPWELL_CO_TRY(co_await Commit(client, {.edits = {group}}));
     }
+    AttemptBook book(*point.catalog, *point.catalog);
+    std::vector<Transaction> attempts;
     for (const auto& array : arrays) {
       UPWELL_CO_LET(id, co_await restorer.CopyArray(*array, staged(array->spec.name)));
+      if (!array->steps.reruns.empty()) attempts.push_back(AttemptsOf(array, id, book));
       if (groups.empty()) kept.array = id;
       last.emplace_back(edit::Publish{id, 0, 0});  // It fails if the array is gone.
       // A window that it shared with others, as in an ensemble, would move sooner for it alone.
@@ -384,10 +399,18 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
         last.emplace_back(edit::Retain{id, array->retained_steps, !is_alone});
       }
     }
+    for (const Transaction& marks : attempts) UPWELL_CO_TRY(co_await Commit(client, marks));
     co_return Status();
   };
   const auto put_in_place = [&]() -> Task<Status> {
     UPWELL_CO_LET(edits, co_await restorer.CheckLabels(name, new_name, staging));
+    // A recovery may have undone part of the copy. It changes the version of every array's shape.
+    UPWELL_CO_LET(
+        sample,
+        co_await List(client, arrays.empty() ? staging : staged(arrays[0]->spec.name), {}, 0));
+    if (sample.life != made.life) co_return Status(Code::kShapeChanged, "the copy has changed");
+    for (const ArrayInfo& array : sample.arrays)
+      edits.emplace_back(edit::ExpectShape{array.id, array.shape_version});
     edits.insert(edits.end(), last.begin(), last.end());
     edits.insert(edits.end(), {kept, edit::Rename{staged(name), new_name}, edit::Remove{staging}});
     co_return (co_await Commit(client, {.edits = edits})).status();
@@ -399,7 +422,12 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
   }
   status = co_await put_in_place();
   if (status.ok()) co_return restorer.restored;
-  if ((co_await List(client, staging, {}, 0)).code() == Code::kNotFound) co_return status;
+  const Result<Listing> left = co_await List(client, staging, {}, 0);
+  if (left.code() == Code::kNotFound) co_return status;
+  if (left.ok() && left->life != made.life) {
+    std::ignore = co_await Commit(client, {.edits = {edit::Remove{staging}}});
+    co_return Error(Code::kUnavailable, "the cluster was recovered amid the restore; run it again");
+  }
   co_return Error(status.code(), "{}. The whole copy is in '{}'", status.message(),
                   PlainName(staged(name)));
 }

@@ -4,6 +4,7 @@
 #include "tiers/archive/moved_images.h"
 #include "tiers/archive/pack_reader.h"
 #include "tiers/archive/stored_sets.h"
+#include "tiers/common/block.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/loss.h"
 #include "tiers/common/stored.h"
@@ -28,6 +29,13 @@ Bytes BestOf(ObjectId object, const Bytes& copy, const Bytes& original,
                   best.mutable_data() + block.offset);
   }
   return best;
+}
+
+// An object of pages has nothing else. Only the index has their seals.
+bool IsAllBlocks(std::span<const std::byte> bytes) {
+  while (const std::optional<std::size_t> length = LengthOfBlock(bytes))
+    bytes = bytes.subspan(*length);
+  return bytes.empty();
 }
 
 // For an object with a bad sector, which need not lie under a block that is still needed. The rest
@@ -74,7 +82,7 @@ Task<Status> ShardCopier::Copy(ShardRoot root, Backup& backup) {
   UPWELL_CO_LET(copies, co_await SizesIn(destination_, ShardFolder(root.shard)));
   Result<Inventory> inventory = co_await TakeInventory(source_pages_, root);
   // Held objects may have cells that no index names. Without an index, any object may.
-  std::vector<Revisions> holds;
+  std::vector<Revisions> holds = root.holds;
   if (inventory.code() == Code::kDataLoss) {
     backup.damage.push_back(fmt::format("Shard {} has lost its index: {}", Raw(root.shard),
                                         inventory.status().message()));
@@ -105,34 +113,34 @@ Task<Status> ShardCopier::Copy(ShardRoot root, Backup& backup) {
         const auto& [object, blocks] = *next++;
         co_return co_await CopyObject(root.shard, object, blocks, originals, copies, backup);
       }));
-  if (!quick_) UPWELL_CO_TRY(co_await RemoveDamagedParity(root.shard, copies));
+  moment_needs_.Forget(root.shard);
+  if (!quick_) UPWELL_CO_TRY(co_await ReplaceDamagedParity(root.shard, copies));
   const Result<ParityWork> work = co_await destination_index_.PlanParity(root);
   if (!work.ok()) co_return work.code() == Code::kDataLoss ? Status() : work.status();
   co_return co_await StoreSets(root.shard, *work, /*replacing=*/false);
 }
 
-// Its packs then get a new set.
-Task<Status> ShardCopier::RemoveDamagedParity(ShardId shard, const ObjectSizes& copies) {
+// It may only be out of sight or in cold storage, so it stays until a later generation has all of
+// its packs. Those that only earlier moments need may be just as cold.
+Task<Status> ShardCopier::ReplaceDamagedParity(ShardId shard, const ObjectSizes& copies) {
   for (const auto& [name, size_bytes] : copies) {
     const std::optional<SetName> set = ParseParityName(shard, name);
     if (!set || !checked_.insert(name).second) continue;
     const Status checked =
         (co_await CheckParity(destination_index_.pages(), shard, *set, nullptr)).status();
     if (checked.ok()) continue;
-    if (IsLoss(checked.code())) {
-      UPWELL_CO_TRY(co_await destination_.Remove(name));
-      continue;
-    }
-    // It may only be out of reach or in cold storage, so it stays until a later generation has
-    // replaced it. Packs that only earlier moments need may be just as cold.
+    UPWELL_CO_LET(present, co_await SizesIn(destination_, ShardFolder(shard)));
     std::vector<StoredPack> packs;
-    for (const auto& [other, bytes] : copies) {
+    for (const auto& [other, bytes] : present) {
       const std::optional<ObjectId> pack = ParseObjectName(shard, other);
       if (pack && set->Has(*pack)) packs.push_back({*pack, bytes});
     }
-    const auto replaced =
+    const auto unsound =
         co_await StoreSet(destination_index_.pages(), shard, packs, set->generation + 1);
-    if (replaced.code() != Code::kIoError) UPWELL_CO_TRY(replaced);
+    if (unsound.code() == Code::kIoError) continue;
+    UPWELL_CO_TRY(unsound);
+    if (unsound->empty() && packs.size() == set->nonces.size())
+      UPWELL_CO_TRY(co_await destination_.Remove(name));
   }
   co_return Status();
 }
@@ -169,35 +177,43 @@ Task<Status> ShardCopier::CopyObject(ShardId shard, ObjectId object,
   const Semaphore::Permit permit =
       co_await memory_.Acquire((copies.contains(name) ? 3 : 2) * size_bytes);
   Result<Contents> read = co_await Read(destination_, name, copies, blocks);
-  // A gateway reports a lost object just as it does an outage. An earlier moment may need any of
-  // its bytes, so only a whole pack replaces it, or pages, which have a twin.
+  // A gateway reports a lost object just as it does an outage.
   if (read.code() == Code::kUnavailable && !blocks.empty()) {
     UPWELL_CO_LET(original, co_await ReadOriginal(shard, name, originals, blocks));
-    if (original.sound &&
-        (blocks.front().twin.size_bytes > 0 || IsWholePack(object, original.bytes))) {
+    UPWELL_CO_LET(may_replace, co_await MayReplaceUnseen(shard, object, blocks, original));
+    if (original.sound && may_replace) {
       UPWELL_CO_TRY(co_await Store(name, original.bytes));
       read = original;
     }
   }
   UPWELL_CO_LET(copy, std::move(read));
   bool sound = copy.sound;
+  bool is_withheld = false;
   if (!sound || blocks.empty()) {
     UPWELL_CO_LET(original, co_await ReadOriginal(shard, name, originals, blocks));
     auto combine = [object, copy, original, blocks] {
-      if (copy.bytes.empty()) return original;
+      if (copy.bytes.empty() || original.is_whole_pack) return original;
       const Bytes best = BestOf(object, copy.bytes, original.bytes, blocks);
       return Contents{best, HoldsBlocks(best, blocks)};
     };
     const Contents best = co_await Compute(runtime_, size_bytes, std::move(combine));
     sound = best.sound;
     // The other blocks of a damaged object are still worth having.
-    if ((sound || keep_damaged_) && best.bytes.text() != copy.bytes.text())
-      UPWELL_CO_TRY(co_await Store(name, best.bytes));
+    if ((sound || keep_damaged_) && best.bytes.text() != copy.bytes.text()) {
+      Result<bool> may_replace = copy.is_complete;
+      if (!*may_replace) may_replace = co_await MayReplaceUnseen(shard, object, blocks, best);
+      UPWELL_CO_TRY(may_replace);
+      is_withheld = !*may_replace;
+      if (*may_replace) UPWELL_CO_TRY(co_await Store(name, best.bytes));
+    }
   }
   // Nothing is known of a held object's blocks, and a later round may have an index that names
   // some.
   if (blocks.empty()) co_return Status();
-  if (sound) {
+  if (is_withheld) {
+    backup.damage.push_back(fmt::format(
+        "The archive's object {} is damaged, and the destination's copy cannot be read", name));
+  } else if (sound) {
     checked_.insert(name);
   } else {
     backup.damage.push_back(originals.contains(name)
@@ -207,13 +223,30 @@ Task<Status> ShardCopier::CopyObject(ShardId shard, ObjectId object,
   co_return Status();
 }
 
+// A copy that is not listed, or that could not be read to its end, may yet be sound.
+Task<Result<bool>> ShardCopier::MayReplaceUnseen(ShardId shard, ObjectId object,
+                                                 std::span<const SealedBlock> blocks,
+                                                 Contents contents) {
+  if (contents.is_whole_pack) co_return true;
+  // The moments' own index may be what the destination has lost.
+  const bool has_pages = !blocks.empty() && blocks.front().twin.size_bytes > 0;
+  if (has_pages && contents.sound && IsAllBlocks(contents.bytes.span())) co_return true;
+  auto check = [object, bytes = contents.bytes] { return IsWholePack(object, bytes); };
+  if (co_await Compute(runtime_, SizeOf(contents.bytes), std::move(check))) co_return true;
+  co_return co_await moment_needs_.AreMetBy(shard, object, contents.bytes);
+}
+
 // A bad object of pages is taken from its twin, and a bad pack from the rest of its set. So is one
 // that cannot be read, since a gateway reports a lost object just as it does an outage.
 Task<Result<ShardCopier::Contents>> ShardCopier::ReadOriginal(
     ShardId shard, const std::string& name, const ObjectSizes& originals,
     const std::vector<SealedBlock>& blocks) {
   const Result<Contents> original = co_await Read(source_, name, originals, blocks);
-  if (blocks.empty()) co_return original;
+  if (blocks.empty()) {
+    if (original.ok() && original->is_complete) co_return original;
+    const Result<Bytes> rebuilt = co_await source_parity_.RebuildPack(name);
+    co_return rebuilt.ok() ? Contents{*rebuilt, true} : original;
+  }
   const bool sound = original.ok() && original->sound;
   if (std::ranges::all_of(blocks,
                           [](const SealedBlock& page) { return page.twin.size_bytes > 0; })) {
@@ -227,7 +260,8 @@ Task<Result<ShardCopier::Contents>> ShardCopier::ReadOriginal(
     auto check = [id = *ParseObjectName(shard, name), bytes = original->bytes] {
       return IsWholePack(id, bytes);
     };
-    if (co_await Compute(runtime_, SizeOf(original->bytes), std::move(check))) co_return original;
+    if (co_await Compute(runtime_, SizeOf(original->bytes), std::move(check)))
+      co_return Contents{.bytes = original->bytes, .sound = true, .is_whole_pack = true};
   }
   const Result<Bytes> rebuilt = co_await source_parity_.RebuildPack(name);
   if ((sound || !original.ok()) && !rebuilt.ok()) co_return original;
@@ -250,6 +284,7 @@ Task<Result<ShardCopier::Contents>> ShardCopier::Read(Archive& archive, const st
   for (int attempt = 1; attempt <= kReadAttempts && !contents.sound; ++attempt) {
     Result<Bytes> object = co_await archive.Get(name, 0, sizes.at(name));
     if (object.code() == Code::kNotFound) co_return Contents();
+    const bool is_complete = object.ok() && SizeOf(*object) == sizes.at(name);
     if (object.code() == Code::kDataLoss ||
         (object.code() == Code::kIoError && &archive == &destination_)) {
       if (attempt < kReadAttempts) continue;
@@ -257,7 +292,8 @@ Task<Result<ShardCopier::Contents>> ShardCopier::Read(Archive& archive, const st
     }
     UPWELL_CO_TRY(object);
     auto check = [bytes = *object, blocks] { return !bytes.empty() && HoldsBlocks(bytes, blocks); };
-    contents = {*object, co_await Compute(runtime_, std::ssize(*object), std::move(check))};
+    contents = {*object, co_await Compute(runtime_, std::ssize(*object), std::move(check)),
+                is_complete};
   }
   co_return contents;
 }

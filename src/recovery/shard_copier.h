@@ -5,6 +5,7 @@
 #include <string>
 
 #include "recovery/backup.h"
+#include "recovery/moment_needs.h"
 #include "tiers/archive/inventory.h"
 #include "tiers/archive/parity_reader.h"
 
@@ -34,17 +35,21 @@ class ShardCopier {
   Task<Status> CopyObject(ShardId shard, ObjectId object, const std::vector<SealedBlock>& blocks,
                           const ObjectSizes& originals, const ObjectSizes& copies, Backup& backup);
   struct Contents {
-    Bytes bytes;         // What could be read. Empty if the object is missing.
-    bool sound = false;  // They hold all of the blocks.
+    Bytes bytes;                 // What could be read. Empty if the object is missing.
+    bool sound = false;          // They hold all of the blocks.
+    bool is_complete = false;    // They were read in one piece, and are as many as are listed.
+    bool is_whole_pack = false;  // They are known to be one.
   };
   Task<Result<Contents>> Read(Archive& archive, const std::string& name, const ObjectSizes& sizes,
                               const std::vector<SealedBlock>& blocks);
   Task<Result<Contents>> ReadOriginal(ShardId shard, const std::string& name,
                                       const ObjectSizes& originals,
                                       const std::vector<SealedBlock>& blocks);
+  Task<Result<bool>> MayReplaceUnseen(ShardId shard, ObjectId object,
+                                      std::span<const SealedBlock> blocks, Contents contents);
   Task<Status> Collect(ShardRoot root, std::vector<ShardRoot> kept, Freeing freeing,
                        WantedObjects wanted);
-  Task<Status> RemoveDamagedParity(ShardId shard, const ObjectSizes& copies);
+  Task<Status> ReplaceDamagedParity(ShardId shard, const ObjectSizes& copies);
   Task<Status> StoreSets(ShardId shard, const ParityWork& work, bool replacing);
   Task<Status> Store(const std::string& name, Bytes object);
 
@@ -57,6 +62,7 @@ class ShardCopier {
   PageStore source_pages_;
   ParityReader source_parity_;
   ArchiveIndex destination_index_;
+  MomentNeeds moment_needs_{destination_index_.pages()};
   Semaphore memory_;
   std::set<std::string> checked_;  // In the destination, during this backup.
   std::int64_t copied_bytes_ = 0;

@@ -27,12 +27,33 @@ std::int64_t PiecesWithOneCopy(const ClusterStatus& status) {
   return CounterOf(Totals(status), "uncopied_pieces_now");
 }
 
-std::vector<std::uint32_t> NodesInMemory(const ClusterStatus& status) {
+std::vector<std::uint32_t> NodesWith(const ClusterStatus& status, const std::string& gauge) {
   std::vector<std::uint32_t> ids;
   for (const NodeStatus& node : status.nodes) {
-    if (CounterOf(node.counters, "dir_in_memory_now") > 0) ids.push_back(node.id);
+    if (CounterOf(node.counters, gauge) > 0) ids.push_back(node.id);
   }
   return ids;
+}
+
+std::vector<std::uint32_t> NodesInMemory(const ClusterStatus& status) {
+  return NodesWith(status, "dir_in_memory_now");
+}
+
+std::vector<std::uint32_t> NodesOnHiddenHosts(const ClusterStatus& status) {
+  if (status.on_one_machine) return {};
+  return NodesWith(status, "host_hidden_now");
+}
+
+// What the count of machines rests on, where that is not known. Empty otherwise.
+std::string DoubtAboutHosts(const ClusterStatus& status) {
+  if (status.on_one_host)
+    return "All of these machines are containers of one host, whose loss would take every copy.";
+  const std::vector<std::uint32_t> guests = NodesWith(status, "unnamed_guest_now");
+  if (status.on_one_machine || guests.empty()) return "";
+  return fmt::format(
+      "{} may be in a virtual machine, and nothing shows on which host. Each such machine is taken "
+      "to have a host of its own, unless `machine` names the host.",
+      NameNodes(guests));
 }
 
 const char* Unit(const ClusterStatus& status) { return status.on_one_machine ? "node" : "machine"; }
@@ -76,6 +97,12 @@ std::string Verdict(const ClusterStatus& status) {
     return fmt::format(
         "AT RISK: {} would lose writes in a reboot, since `dir`, `etcd_dir` or `archive` is in "
         "memory. Put it on a disk.",
+        NameNodes(ids));
+  }
+  if (const std::vector<std::uint32_t> ids = NodesOnHiddenHosts(status); !ids.empty()) {
+    return fmt::format(
+        "AT RISK: {} may share a host with any other, since a container hides which it is. Set "
+        "`machine` there to the host's name.",
         NameNodes(ids));
   }
   if (status.shards_short_of_copies > 0) {
@@ -138,14 +165,19 @@ Health Judge(const ClusterStatus& status) {
   const bool two_copies = status.shards > 0 && status.shards_with_no_copy == 0 &&
                           status.shards_with_one_copy == 0 && !HasLosses(status) &&
                           PiecesWithOneCopy(status) == 0 && NodesInMemory(status).empty();
-  health.safe = two_copies && status.shards_on_one_machine == 0 && status.shards_in_one_rack == 0;
-  // An upgrade from 0.4.0 waits for health after each node, and only its end moves copies apart.
-  health.healthy = (status.before_05 ? two_copies : health.safe) &&
+  const bool apart = status.shards_on_one_machine == 0 && status.shards_in_one_rack == 0;
+  health.safe = two_copies && apart && NodesOnHiddenHosts(status).empty();
+  // Only the end of an upgrade from 0.4.0 moves copies apart.
+  health.settled = two_copies && (apart || status.before_05) &&
                    status.shards_short_of_copies == 0 && by_problem.empty() &&
                    !by_state.contains("down") && !by_state.contains("unreachable");
+  health.healthy =
+      health.safe && health.settled && NodesWith(status, "etcd_needs_one_rack_now").empty();
   std::vector<std::string>& says = health.sentences;
   says.push_back(Verdict(status));
   if (health.safe || status.spare_failures > 0) says.push_back(SpareFailures(status));
+  if (const std::string doubt = DoubtAboutHosts(status); health.safe && !doubt.empty())
+    says.push_back(doubt);
   for (const auto& [state, ids] : by_state) {
     says.push_back(fmt::format("{} {} {}.", NameNodes(ids), ids.size() == 1 ? "is" : "are", state));
   }
@@ -170,7 +202,7 @@ Health Judge(const ClusterStatus& status) {
                                FormatSize(backlog)));
   } else if (CounterOf(Totals(status), "unflushed_now") > 0) {
     says.emplace_back("The archive is behind: its recovery point lacks the newest changes.");
-  } else if (health.healthy) {
+  } else if (health.settled) {
     says.emplace_back("The archive has every acknowledged write.");
   }
   return health;

@@ -12,6 +12,8 @@ namespace upwell {
 struct Health {
   bool safe = false;     // Every write has two copies that answer, or is archived, as far as known.
   bool healthy = false;  // Safe, with all copies, no node down and no problem reported.
+  // Healthy, but for risks that no wait can end. An upgrade goes on to the next node after this.
+  bool settled = false;
   std::vector<std::string> sentences;
 };
 

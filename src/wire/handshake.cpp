@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "log/state/eras.h"
 
 namespace upwell {
 
@@ -22,12 +23,23 @@ Result<std::uint8_t> AgreeOnVersion(WireVersions caller, WireVersions node) {
   return std::min(caller.newest, node.newest);
 }
 
-Status CheckSameCluster(ClusterIdentity known, ClusterIdentity found) {
+ClusterIdentity IdentityOf(const pb::Found& found) {
+  ClusterIdentity identity{found.cluster_id(), found.life(), found.era(), found.restored_era()};
+  for (const pb::Found::Undone& undone : found.undone()) {
+    if (undone.life() != 0) identity.former_lives[EraOf(Version{undone.after()})] = undone.life();
+  }
+  return identity;
+}
+
+Status CheckSameCluster(const ClusterIdentity& known, const ClusterIdentity& found) {
   if (known.id == 0) return {};
   if (found.id != known.id)
     return {Code::kOtherCluster, "another cluster now answers at this address; connect again"};
+  if (found.life == known.life) return {};
   // Versions grow with the era, but a restored backup may use the same ones again.
-  if (found.life != known.life && (found.era <= known.era || found.restored_era > known.era))
+  const auto former = found.former_lives.find(known.era);
+  const bool was_another = former != found.former_lives.end() && former->second != known.life;
+  if (found.era <= known.era || found.restored_era > known.era || was_another)
     return {Code::kOtherCluster, std::string(kClusterWentBack)};
   return {};
 }

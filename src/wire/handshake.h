@@ -1,7 +1,10 @@
 // How the two ends of a connection agree on a version of the wire, and on the cluster.
 #pragma once
 
+#include <map>
+
 #include "base/release.h"
+#include "log/records/records.pb.h"
 #include "upwell/result.h"
 
 namespace upwell {
@@ -13,12 +16,16 @@ struct ClusterIdentity {
   std::uint64_t id = 0;  // Zero: not known yet.
   std::uint64_t life = 0;
   std::uint32_t era = 0;
-  std::uint32_t restored_era = 0;  // The last that began from a backup. Only nodes know it.
+  // Only nodes know the rest.
+  std::uint32_t restored_era = 0;                            // The last that began from a backup.
+  std::map<std::uint32_t, std::uint64_t> former_lives = {};  // By era, as far as they are known.
 };
+
+ClusterIdentity IdentityOf(const pb::Found& found);
 
 // Fails with kOtherCluster unless `found` is the `known` cluster, or what a recovery from its own
 // archive made of it.
-Status CheckSameCluster(ClusterIdentity known, ClusterIdentity found);
+Status CheckSameCluster(const ClusterIdentity& known, const ClusterIdentity& found);
 
 inline constexpr std::string_view kClusterWentBack =
     "the cluster has been restored to an earlier time; connect again";

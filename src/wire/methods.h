@@ -23,7 +23,8 @@ using AdminMethod =
     Method<11, pb::AdminRequest, pb::AdminResponse, Access::kAdmin, Channel::kControl>;
 using EvictMethod =
     Method<12, pb::EvictRequest, pb::EvictResponse, Access::kAdmin, Channel::kControl>;
-using UsersMethod = Method<30, pb::Empty, pb::UsersResponse, Access::kAdmin, Channel::kControl>;
+using UsersMethod =
+    Method<30, pb::UsersRequest, pb::UsersResponse, Access::kAdmin, Channel::kControl>;
 using HoldMethod = Method<70, pb::HoldRequest, pb::HoldResponse, Access::kWrite, Channel::kControl>;
 using AwaitNameMethod =
     Method<71, pb::AwaitNameRequest, pb::AwaitStepResponse, Access::kRead, Channel::kControl>;

@@ -12,6 +12,7 @@ import json
 import sys
 from pathlib import Path
 
+import xarray as xr
 from dataset_stories import DAYS, WIDTH, advance, append, cells, members, run, variable
 from harness import wait_until
 from stored_cluster import admin_flags, make
@@ -107,12 +108,37 @@ def relabelled(db, group):
     run(group, "m1", 1)["sst"][0] = -1
 
 
-# The last three are stored from 0.6.0 on.
-STORIES = [ensemble, restart, cycles, undone, stations, unordered, rerun, relabelled]
+def interrupted(db, group):
+    """Each run is amid a restart, with steps that are rewritten, in doubt, kept or untouched."""
+    for name in ("once", "twice", "kept"):
+        model = run(group, name, 5, ("sst", "ice"))
+        late = variable(model, "late", 5)
+        late[:] = [cells("late", step) for step in range(5)]
+        model.unpublish(2, keep_cells=name == "kept")
+        model.append({"time": 12, "sst": cells("again", 2), "ice": cells("again", 2)})
+        model["sst"][3, 0] = -3
+        if name == "twice":
+            model.unpublish(3)
+            model["ice"][3, 1] = -4
+            model.unpublish(3)
+
+
+STORIES = [ensemble, restart, cycles, undone, stations]
+STORIES += [unordered, rerun, relabelled]  # Stored from 0.6.0 on.
+STORIES += [interrupted]  # From 0.7.0 on.
 
 
 def names(root):
     return [f"{root}-{story.__name__}" for story in STORIES]
+
+
+def published(db, name):
+    groups = xr.open_groups(db[name], engine="upwell", decode_cf=False, published=True)
+    return {
+        f"{place}/{key}": own.values.tolist()
+        for place, group in groups.items()
+        for key, own in group.variables.items()
+    }
 
 
 def shown(db, name):
@@ -121,7 +147,8 @@ def shown(db, name):
         return {one.name: one[-1].tolist() for one in arrays if len(one)}
 
     moments = [[m.version, m.what, last_steps(db.open(name, at=m))] for m in db.history(name)]
-    return {"now": look(db, name), "moments": moments}
+    seen = {"now": look(db, name), "moments": moments}
+    return seen | ({"published": published(db, name)} if name.endswith("-interrupted") else {})
 
 
 def write(cluster):

@@ -1,5 +1,6 @@
 """Users, their rights, revocation and the audit, on a real cluster with TLS."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -14,6 +15,7 @@ from test_drain_recovery import recover
 from test_page import get
 
 import upwell
+from upwell._files.remote import RemotePath
 
 
 @pytest.fixture
@@ -405,6 +407,29 @@ def test_status_names_no_array_or_file_that_the_user_may_not_list(make_cluster, 
     seen = cluster.run("status", "--json", "--credentials", guest).stdout
     assert "a chunk cannot be read" in seen
     assert "secret" not in seen
+
+
+def test_no_file_that_a_cluster_or_a_backup_keeps_can_be_attached(make_cluster, tmp_path):
+    """So a file of a new kind cannot go unnoticed by host/services/own_files.h."""
+    xr.Dataset({"v": ("x", np.arange(1000.0))}).to_netcdf(tmp_path / "v.nc")
+    other, cluster = make_cluster(sources=tmp_path), make_cluster(nodes=2, sources=tmp_path)
+    other.connect().create_array("secret", 1000, "f8")[:] = np.arange(1000)
+    upwell.attach_files(tmp_path / "v.nc", other.connect(), "secret-set")
+    other.run("backup", tmp_path / "backup")
+    other.down()
+    ana = cluster.connect(credentials=add(cluster, "ana", "--write", "ana", "--attach", tmp_path))
+
+    readable = set()
+    for path in filter(lambda path: path.is_file(), tmp_path.rglob("*")):
+        with contextlib.suppress(PermissionError, FileNotFoundError):
+            if not path.is_relative_to(cluster.dir) and RemotePath(ana._session, str(path)).read(
+                0, 9
+            ):
+                readable.add(path)
+    harmless = r"v\.nc|.*(ca|cert)\.pem|node-users|upwell\.toml|cluster\.json"
+    rest = {path for path in readable if not re.fullmatch(harmless, path.name)}
+    assert tmp_path / "v.nc" in readable
+    assert not {path for path in rest if path.parent.name not in ("run", "ballast")}
 
 
 def test_a_closed_cluster_revokes_a_user_and_archives_that(make_cluster):

@@ -783,6 +783,7 @@ def test_an_attached_dataset_is_restored_with_its_writes(shared, db, folder, kin
     file.chmod(0o400)
     shared.run("restore", tmp_path / "backup", "d", "--as=again")
     np.testing.assert_array_equal(db["again/v"][:], want)
+    db.evict("disk")  # Once a node has seen the change, it keeps a cached chunk as the last copy.
     write_again(kind, folder / "in", file)
     db.evict("disk")
     with pytest.raises(upwell.DataLoss, match="has changed"):

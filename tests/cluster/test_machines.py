@@ -1,10 +1,12 @@
-"""One `upwell node` command that runs several nodes, and a node that is slow."""
+"""One `upwell node` command that runs several nodes, one in a container, and one that is slow."""
 
 import os
+import shutil
 import signal
 import subprocess
 
 import numpy as np
+import pytest
 from harness import BINARY, free_ports, upwell, wait_until
 
 
@@ -42,6 +44,37 @@ def test_a_machine_is_divided_among_nodes_which_keep_their_number(make_cluster, 
             process.kill()
         np.testing.assert_array_equal(array[:], cells)
     assert "may hold writes" in upwell(*command, "--nodes-per-machine=2", check=False).stderr
+
+
+def can_mount():
+    return shutil.which("unshare") and subprocess.run(["unshare", "-mu", "true"]).returncode == 0
+
+
+@pytest.mark.skipif(not can_mount(), reason="needs namespaces for mounts")
+def test_a_container_that_hides_its_host_is_not_safe_until_it_is_named(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=2)
+    (tmp_path / "boot_id").write_text("its-own\n")
+    as_lxc = 'hostname guest && mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+    command = ["unshare", "-mu", "sh", "-c", as_lxc, tmp_path / "boot_id", BINARY, "node"]
+    command += ["--config", cluster.dir / "upwell.toml", "--dir", tmp_path / "guest", "--http=off"]
+    command += [f"--listen=127.0.0.1:{free_ports(1)}", "--nodes-per-machine=1"]
+
+    def says(machine, verdict, safe):
+        status = cluster.status()
+        up = [node["machine"] for node in status["nodes"] if node["state"] == "up"]
+        return machine in up and verdict in status["summary"][0] and status["safe"] == safe
+
+    for flags, expected in (
+        ([], ("guest", "may share a host", False)),
+        (["--machine=far"], ("far", "The data is safe", True)),
+    ):
+        process = subprocess.Popen([*command, *flags])
+        try:
+            wait_until(lambda: says(*expected))  # noqa: B023
+            cluster.run("status", "--wait=60s")
+        finally:
+            process.kill()
+            process.wait()
 
 
 def test_a_node_that_runs_a_tenth_of_the_time_is_named_and_taken_out(make_cluster):

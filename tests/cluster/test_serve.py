@@ -55,6 +55,45 @@ def test_each_caller_has_its_own_rights_until_it_is_revoked(cluster, server):
         assert server.get(key.format("public"))[0] in (401, 403)
 
 
+def test_a_token_shows_no_hidden_name(cluster, server):
+    cluster.connect().create_array("public/.draft", 3, "f4")
+    for path in ("/zarr/public/.draft/zarr.json", "/dap/public/.draft.dds"):
+        assert server.get(path)[0] == 404
+    for path in (
+        "/index/public",
+        "/zarr/public/zarr.json",
+        "/zarr/public/.zmetadata",
+        "/dap/public.dds",
+    ):
+        status, body = server.get(path)
+        assert (status, b"sst" in body, b"draft" in body) == (200, True, False)
+
+
+def test_an_open_view_of_a_snapshot_ends_while_its_group_is_out_of_reach(cluster, server):
+    admin = cluster.connect()
+    admin.create_group("public/ens").set_members("m*")
+    for member in ("m0", "m1"):
+        admin.create_array(f"public/ens/{member}/v", (1, 2), "f4", dims=("time", "x")).publish(0)
+    admin["public"].snapshot("kept")
+    path = "/snapshots/kept/cube/zarr/public/ens/v/zarr.json"
+    assert server.get(path)[0] == 200
+    admin.rename("public/ens", "secret/ens")
+    assert server.get(path)[0] == 403
+    admin.rename("secret/ens", "public/ens")
+    assert server.get(path)[0] == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all callers share one set of marks")
+def test_one_users_early_read_ends_no_address_of_another(cluster, server):
+    array = cluster.connect().create_array("public/v", (2, 4), "f4", chunks=(1, 4))
+    array[0] = 1
+    admin = replace(server, token=(cluster.dir / "credentials/admin/token").read_text().strip())
+    if server.get("/zarr/public/v/c/1/0")[0] != 200:
+        pytest.fail("the step that is still to come was not served")
+    array[1] = 2
+    assert admin.get("/zarr/public/v/c/0/0")[0] == 200
+
+
 def test_an_address_gives_one_version_across_a_recovery(cluster):
     key, reader = "/zarr/public/sst/c/0/0", cluster.dir / "credentials/reader"
     cluster.run("close")

@@ -116,7 +116,7 @@ def cluster(make_cluster, sources):
     return cluster
 
 
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0", "0.6.0"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"])
 def test_stored_checksums_accept_copies_of_the_sources_and_no_other_cells(cluster, sources):
     db, want = cluster.connect(), stored_attached.dataset()["v"].values.copy()
     want[stored_attached.WRITTEN] = -1

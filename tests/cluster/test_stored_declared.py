@@ -7,10 +7,10 @@ import pytest
 from harness import ROOT
 from stored_cluster import SETTINGS, unpack
 from stored_datasets import look
-from stored_declared import shown
+from stored_declared import published, shown
 
 
-@pytest.fixture(params=["0.5.0", "0.6.0"])
+@pytest.fixture(params=["0.5.0", "0.6.0", "0.7.0"])
 def bundle(request):
     return ROOT / f"tests/stored/{request.param}-declared.tar.xz"
 
@@ -29,6 +29,7 @@ def test_the_log_replays_to_the_same_state_and_history(make_cluster, bundle, see
             now = shown(db, name)
             assert now["now"] == then["now"], name
             assert now["moments"] == then["moments"], name
+            assert now.get("published") == then.get("published"), name
         cluster.run("flush")
         cluster.down()
 
@@ -38,3 +39,5 @@ def test_its_backup_is_restored_whole(cluster, bundle, seen, tmp_path):
     for name in (name for name in seen if name.startswith("archived-")):
         cluster.run("restore", tmp_path / "backup", name)
         assert look(cluster.connect(), name) == seen[name]["now"], name
+        if "published" in seen[name]:
+            assert published(cluster.connect(), name) == seen[name]["published"], name

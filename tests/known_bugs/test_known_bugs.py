@@ -14,13 +14,21 @@ import pytest
 from harness import ROOT
 
 SCRIPTS = sorted(path for path in Path(__file__).parent.glob("*/*.py") if path.stem != "lib")
+LACKS_RIGHTS = 77
 FIXED = {
     "hung_object_is_not_read_through_parity",
     "restart_shifts_a_member_with_its_own_window",
     "writes_of_many_chunks_pass_the_memory_bound",
 }
-OPEN = pytest.mark.xfail(reason="see the README's known issues")
-CASES = [pytest.param(s, id=s.stem, marks=() if s.stem in FIXED else OPEN) for s in SCRIPTS]
+OPEN = pytest.mark.xfail(raises=AssertionError, reason="see docs/known-issues.md")
+MARKS = dict.fromkeys(FIXED, ()) | {
+    # See journal/testers/changed-tests-0.8.0.md.
+    "full_archive_is_not_freed_behind_a_backlog": pytest.mark.xfail(
+        raises=(AssertionError, subprocess.CalledProcessError),
+        reason="on a busy machine, its set-up fails too",
+    )
+}
+CASES = [pytest.param(s, id=s.stem, marks=MARKS.get(s.stem, OPEN)) for s in SCRIPTS]
 
 
 @pytest.mark.timeout(900)
@@ -28,4 +36,8 @@ CASES = [pytest.param(s, id=s.stem, marks=() if s.stem in FIXED else OPEN) for s
 def test_the_bug_is_gone(script):
     environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
     done = subprocess.run([sys.executable, "-B", script], cwd=ROOT, env=environment)
+    if done.returncode == LACKS_RIGHTS:
+        pytest.skip("it needs a loop device, and a namespace for its mounts")
+    if done.returncode != 1:  # The script itself may have failed, which shows no bug.
+        done.check_returncode()
     assert done.returncode == 0

@@ -117,8 +117,9 @@ def test_a_mirror_that_was_overtaken_has_its_old_cells_mended(
     first, run["sst"][0] = run["sst"][0], 1
     on_other_machines(monkeypatch, silent=True)
     amid_a_put(monkeypatch, rival)
-    with pytest.raises(OSError, match="another mirror" if is_changed_back else "claim .* lost"):
+    with pytest.raises(OSError, match=r"claim .* lost"):
         upwell.mirror_files(run, target)
+    np.testing.assert_equal(of_copy(store_of(target)), of_source(run))
     upwell.mirror_files(run, target)
     np.testing.assert_equal(of_copy(store_of(target)), of_source(run))
 

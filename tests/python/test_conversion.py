@@ -7,6 +7,7 @@ import xarray as xr
 from routes.drawing import write_netcdf
 
 import upwell
+from upwell._commit import Draft
 from upwell._xarray import validity
 
 DAYS = {"units": "days since 2027-01-01"}
@@ -287,6 +288,7 @@ def test_joined_files_are_not_rounded_to_the_first_ones_packing(store, name, url
         ({"units": "hours"}, {"units": "minutes"}),
         ({"units": "K"}, {"units": "degC"}),
         ({"units": "hours"}, {"units": "hours since 2027-01-01"}),
+        ({"units": "hours"}, {"units": "minutes"}),
         (DAYS, DAYS | {"calendar": "360_day"}),
         ({}, {"scale_factor": 0.01}),
         ({}, {"_FillValue": 60}),
@@ -343,3 +345,52 @@ def test_counts_of_time_are_converted_to_numpys_dates(store, name, url):
     time = store.create_group(name).create_array("time", 0, "M8[s]", dims="time")
     upwell.to_upwell(xr.Dataset(coords={"time": ("time", [1], DAYS)}), url, append_dim="time")
     assert time[0] == np.datetime64("2027-01-02")
+
+
+@pytest.mark.parametrize("kind", [np.float32, np.float64])
+def test_kelvins_are_not_rounded_to_another_files_packing(store, name, url, file, kind):
+    def day(number, scale, offset):
+        attrs = {
+            "_FillValue": np.int16(-999),
+            "scale_factor": kind(scale),
+            "add_offset": kind(offset),
+        }
+        return file(number, a=("time x", np.int16([[-3000, 77]]), attrs))
+
+    upwell.import_files(day(0, 0.000573, 288.41), store, name)
+    with pytest.raises(ValueError, match="cannot keep"):
+        upwell.to_upwell(xr.load_dataset(day(1, 0.000569, 288.63)), url, append_dim="time")
+    upwell.to_upwell(xr.load_dataset(day(1, 0.000573, 288.41)), url, append_dim="time")
+    assert store[name]["a"][:].tolist() == [[-3000, 77]] * 2
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("marker", [np.int8(-1), np.int16(255)])
+@pytest.mark.parametrize("way", ["xarray", "file"])
+def test_a_missing_unsigned_byte_never_reads_as_a_value(store, name, url, file, marker, way):
+    attrs = {"_Unsigned": "true", "missing_value": marker, "scale_factor": 0.5}
+    upwell.import_files(file(0, a=("time x", np.int8([[1, 2]]), attrs)), store, name)
+    later = file(1, a=("time x", [[np.nan, 1]], {}))
+    if way == "file":
+        upwell.import_files(later, store, name, append=True)
+    elif marker == -1:  # xarray compares it with 255.
+        with pytest.raises(ValueError, match="cannot keep"):
+            upwell.to_upwell(xr.load_dataset(later), url, append_dim="time")
+        return
+    else:
+        upwell.to_upwell(xr.load_dataset(later), url, append_dim="time")
+    np.testing.assert_array_equal(xr.load_dataset(url).a, [[0.5, 1], [np.nan, 1]])
+
+
+def test_an_append_relies_on_the_packing_that_it_compared(store, name, monkeypatch):
+    run = store.create_group(name)
+    array = run.create_array("a", 0, "i2", dims="time", attrs=TENTHS)
+
+    def overtaken(draft, *arguments, real=Draft._steps):
+        monkeypatch.undo()
+        array.attrs["scale_factor"] = 0.01
+        return real(draft, *arguments)
+
+    monkeypatch.setattr(Draft, "_steps", overtaken)
+    with pytest.raises(ValueError, match="packed"):
+        run.append({"a": xr.DataArray([5], dims="time", attrs=TENTHS)})

@@ -317,3 +317,66 @@ def test_an_exact_time_is_not_taken_for_a_float32_however_it_comes(
         store[name].append({"time": day, "level": 7})
     times = [pd.to_datetime([f"2027-01-0{at}"]) for at in ("4T00:10", "5T00:10")]
     assert upsert_each(url, times) == [0, 7, 7, 1]
+
+
+DAYS_1950, ODD_DAY = {"units": "days since 1950-01-01"}, 28128 + 1 / 128  # It is 00:11:15.
+TEN_PAST = pd.to_datetime(["2027-01-05T00:10"])  # The nearest float32 to it is that day.
+
+
+def test_an_exact_time_that_came_first_is_not_taken_for_a_float32(url):
+    times = [("time", np.float64([ODD_DAY]), DAYS_1950), ("time", np.float32([28129]), DAYS_1950)]
+    assert len(upsert_each(url, [*times, TEN_PAST])) == 3
+
+
+@pytest.mark.parametrize("dtype", ["f8", "i8"])
+@pytest.mark.parametrize("second", ["xarray", "file"])
+def test_nor_is_one_that_was_imported_first(store, name, url, tmp_path, dtype, second):
+    upwell.import_files(_time_file(tmp_path / "0.nc", [ODD_DAY], dtype), store, name)
+    rough = _time_file(tmp_path / "1.nc", [ODD_DAY + 1], "f4")
+    if second == "file":
+        upwell.import_files(rough, store, name, dim="time", append=True)
+    else:
+        upwell.to_upwell(xr.load_dataset(rough), url, append_dim="time")
+    assert upsert_each(url, [TEN_PAST + pd.Timedelta("1D"), TEN_PAST]) == [7, 0, 1]
+
+
+def test_nor_is_one_that_a_program_writes_by_index(store, name, url, tmp_path):
+    upwell.to_upwell(xr.load_dataset(_time_file(tmp_path / "0.nc", [ODD_DAY - 1], "f4")), url)
+    (run := store[name]).resize(time=2)
+    with store.transaction() as change:
+        change.write(run["time"], 1, ODD_DAY)
+        change.write(run["level"], 1, 7)
+    run.publish(1)
+    assert upsert_each(url, [TEN_PAST - pd.Timedelta("1D"), TEN_PAST]) == [0, 7, 1]
+
+
+def test_a_series_of_an_older_release_keeps_its_floats_and_notes_new_ones(store, name, url):
+    def rough(day):
+        return "time", np.float32([ODD_DAY + day]), DAYS_1950
+
+    upsert_each(url, [rough(-1)])
+    edits = upwell._native.Transaction()
+    edits.set_attributes(store[name]["time"]._native.info().id, "", {}, ["upwell:exact"])
+    store._session.writer().commit(edits)
+    store[name].append({"time": ODD_DAY, "level": 7})
+    days = [TEN_PAST + pd.Timedelta(days=day) for day in (1, -1, 0)]
+    assert upsert_each(url, [rough(1), *days]) == [2, 7, 1, 3]
+
+
+def test_an_exact_time_stays_so_when_its_float32_coordinate_is_widened(store, name, url, tmp_path):
+    upwell.import_files(_time_file(tmp_path / "0.nc", [ODD_DAY - 1], "f4"), store, name)
+    exact = xr.Dataset({"level": ("time", [7])}, {"time": pd.to_datetime(["2027-01-05T00:11:15"])})
+    upwell.to_upwell(exact, url, append_dim="time")
+    wide = _time_file(tmp_path / "1.nc", [28129.1], "f8")
+    upwell.import_files(wide, store, name, dim="time", append=True)
+    assert upsert_each(url, [TEN_PAST - pd.Timedelta("1D"), TEN_PAST]) == [0, 7, 7, 1]
+
+
+@pytest.mark.parametrize("way", [{}, {"append_dim": "time"}, {"upsert": "time"}])
+def test_a_copy_keeps_exact_times_apart_from_floats(url, way):
+    times = [("time", np.float32([ODD_DAY - 1]), DAYS_1950), ("time", [ODD_DAY], DAYS_1950)]
+    upsert_each(f"{url}/first", times)
+    data = xr.load_dataset(f"{url}/first") + 7
+    for part in [data.isel(time=[0]), data.isel(time=[1])] if way else [data]:
+        upwell.to_upwell(part, f"{url}/copy", **way)
+    assert upsert_each(f"{url}/copy", [TEN_PAST - pd.Timedelta("1D"), TEN_PAST]) == [0, 8, 1]

@@ -227,6 +227,20 @@ def test_an_import_starts_again_if_its_source_changed(store, stopped_import):
     assert store.list(hidden=True) == store.list()
 
 
+@pytest.mark.parametrize("other", ["release", "arrays"])
+def test_an_import_starts_again_under_another_plan(stopped_import, monkeypatch, other):
+    def wider(*arguments, real=importing.array_specs):
+        (specs := real(*arguments))[""].attributes |= {"units": '"K"'}
+        return specs
+
+    if other == "release":
+        monkeypatch.setattr(importing, "version", lambda _: "9.9.9")
+    else:
+        monkeypatch.setattr(importing, "array_specs", wider)
+    array, copied = stopped_import[1]()
+    assert (copied, array[:].sum()) == (list(range(8)), 80)
+
+
 def test_a_failed_export_keeps_the_blocks_that_have_not_changed(ocean, tmp_path, monkeypatch):
     monkeypatch.setattr(outgoing, "BLOCK_BYTES", 2 * 63 * 4)
     read, target = outgoing.Outgoing.read, tmp_path / "out.zarr"

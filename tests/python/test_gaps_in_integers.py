@@ -42,9 +42,77 @@ def test_a_packing_cannot_turn_unwritten_zeros_into_its_offset(store, name):
     array[0] = 2
     with pytest.raises(ValueError, match="unwritten cells"):
         array.attrs.update(PACKING)
-    array[1] = 0
+    array[1] = 4
     array.attrs.update(PACKING)
-    assert xr.open_dataset(store[name]).sst.values.tolist() == [[274], [273]]
+    assert xr.open_dataset(store[name]).sst.values.tolist() == [[274], [275]]
+
+
+def plain_integers(store, name, **options):
+    return store.create_group(name).create_array("v", (3, 3), "i2", dims=("time", "x"), **options)
+
+
+@pytest.mark.parametrize("written", [np.s_[:, 0], np.s_[:2], np.s_[:, ::2]], ids=str)
+@pytest.mark.parametrize("way", ["before", "together", "ticket"])
+def test_a_later_packing_is_refused_while_any_cell_may_be_unwritten(store, name, written, way):
+    array = plain_integers(store, name)
+    if way == "before":
+        array[written] = 2
+    elif way == "ticket":
+        with store.prepare() as part:
+            part.write(array, written, 2)
+    with pytest.raises(ValueError, match="unwritten cells"), store.transaction() as change:
+        if way == "ticket":
+            change.add_tickets([part.ticket])
+        elif way == "together":
+            change.write(array, written, 2)
+        change.set_attrs(array, PACKING)
+
+
+@pytest.mark.parametrize("growth", [{"time": 4}, {"x": 4}], ids=str)
+def test_a_later_packing_leaves_no_room_for_unwritten_cells(store, name, growth):
+    array = plain_integers(store, name)
+    array[...] = 2
+    with pytest.raises(ValueError, match="unwritten cells"), store.transaction() as change:
+        change.resize(array, **growth)
+        change.set_attrs(array, PACKING)
+    array.attrs.update(PACKING)
+    with pytest.raises(ValueError, match="packed with no marker"):
+        store[name].resize(**growth)
+    store[name].append({"v": [0, 0, 0]})
+    assert xr.open_dataset(store[name]).v[:, 0].values.tolist() == [274, 274, 274, 273]
+
+
+@pytest.mark.parametrize(
+    ("remedy", "zero"), [({"_FillValue": 0}, np.nan), ({"missing_value": -1}, 273), ({}, 273)]
+)
+def test_a_later_packing_takes_zeros_once_it_is_told_what_they_are(store, name, remedy, zero):
+    array = plain_integers(store, name)
+    array[...] = [0, 2, 2]
+    with pytest.raises(ValueError, match="unwritten cells"):
+        array.attrs.update(PACKING)
+    with store.prepare() as part:
+        part.write(array, np.s_[:, 0], 0)
+    with store.transaction() as change:
+        if not remedy:
+            change.add_tickets([part.ticket])
+            change.write(array, np.s_[:, 1:], 2)
+        change.set_attrs(array, PACKING | remedy)
+    np.testing.assert_equal(xr.open_dataset(store[name]).v[2].values, [zero, 274, 274])
+
+
+def test_a_rerun_leaves_no_gap_in_a_packing_without_a_marker(store, name, tmp_path):
+    run = upwell.import_files(day_file(tmp_path, 0, "i2", [2, 2], **PACKING), store, name)
+    run.unpublish(0)
+    with pytest.raises(ValueError, match="packed with no marker"):
+        run["count"][0, 0] = 4
+    with store.transaction() as change:
+        change.write(run["count"], (0, 1), 0)
+        change.write(run["count"], (0, 0), 4)
+    run.publish(0)
+    assert xr.open_dataset(run)["count"].values.tolist() == [[275, 273]]
+    run.unpublish(0, keep_cells=True)
+    run["count"][0, 0] = 6
+    assert xr.open_dataset(run, published=False)["count"].values.tolist() == [[276, 273]]
 
 
 def test_an_imported_packing_grows_only_once_it_has_a_marker(store, name, tmp_path):
@@ -84,3 +152,13 @@ def test_gaps_round_no_large_integer(store, name, tmp_path):
     files = [day_file(tmp_path, 0, "i2", [1]), day_file(tmp_path, 1, "i8", [0, 2**60 + 1])]
     with pytest.raises(ValueError, match="cannot join 'count'"):
         upwell.import_files(files, store, name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+def test_unwritten_cells_of_a_late_packing_without_a_marker_are_missing(store, name):
+    run = store.create_group(name)
+    run.create_array("sst", 0, "f4", dims="time")
+    run.append({"sst": 1})
+    run.create_array("late", 1, "i2", dims="time", fill_value=0, attrs=PACKING)[0] = 2
+    run.append({"sst": 1})
+    assert np.isnan(xr.open_dataset(run, published=False).late[1].item())

@@ -12,7 +12,7 @@ import pytest
 import xarray as xr
 
 import upwell
-from upwell._files import workers
+from upwell._files import grib_source, workers
 
 SHAPE = (3, 4)
 GRID = {
@@ -560,3 +560,43 @@ def test_a_member_takes_no_field_of_the_other_sign_or_of_no_member(write, load):
         with pytest.raises(ValueError, match="apart"):
             load([first, other], replace=True)
     assert hours(load(write("b.grib2", (2, negative | {"step": 3})), append=True).step) == [0, 3]
+
+
+def _encode_spectra(day):
+    import eccodes
+
+    messages = []
+    for direction, frequency in itertools.product((1, 2, 3), (1, 2)):
+        handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib1")
+        keys = {
+            "setLocalDefinition": 1, "localDefinitionNumber": 13, "stream": "wave",
+            "paramId": 140251, "numberOfDirections": 3, "numberOfFrequencies": 2,
+            "directionScalingFactor": 1, "frequencyScalingFactor": 1000,
+            "scaledDirections": [60, 180, 300], "scaledFrequencies": [35, 38],
+            "directionNumber": direction, "frequencyNumber": frequency, "dataDate": 20270100 + day,
+        }  # fmt: skip
+        for key, value in keys.items():
+            put = eccodes.codes_set_array if isinstance(value, list) else eccodes.codes_set
+            put(handle, key, value)
+        cells = np.full(eccodes.codes_get_size(handle, "values"), 10.0 * direction + frequency)
+        eccodes.codes_set_values(handle, cells)
+        messages.append(eccodes.codes_get_message(handle))
+    return b"".join(messages)
+
+
+@pytest.mark.parametrize("was_split", [False, True])
+def test_a_spectrum_is_one_variable_unless_an_older_release_split_it(load, tmp_path, was_split):
+    with workers.processes(1) as pool:
+        for day in (1, 2):
+            (tmp_path / f"{day}.grib").write_bytes(pool.submit(_encode_spectra, day).result())
+    with pytest.MonkeyPatch.context() as patch:
+        if was_split:
+            real = grib_source._by_name
+            patch.setattr(grib_source, "_by_name", lambda f: real([*map(grib_source._split, f)]))
+        load(tmp_path / "1.grib", dim="time", append=True)
+    data = load(tmp_path / "2.grib", dim="time", append=True).isel(latitude=0, longitude=0)
+    if was_split:
+        assert data["d2fd_directionNumber3_frequencyNumber2"].values.tolist() == [32, 32]
+    else:
+        assert data.d2fd.dims == ("time", "directionNumber", "frequencyNumber")
+        assert data.d2fd.values.tolist() == [[[11, 12], [21, 22], [31, 32]]] * 2

@@ -126,3 +126,12 @@ def test_a_commit_to_another_branch_stays_and_stops_no_later_update(mirror, tmp_
         mirror()
     mirror()
     assert history(tmp_path, "own")[:1] == commits
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+def test_a_mirrors_commit_outlasts_a_writer_that_has_compared_the_tip(mirror, tmp_path):
+    _, land = held_up_commit(tmp_path)
+    mirror()
+    own = history(tmp_path)[0]
+    land()
+    assert own in history(tmp_path)

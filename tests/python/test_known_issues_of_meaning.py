@@ -10,16 +10,19 @@ import xarray as xr
 from test_equal_times import upsert_each
 from test_steps import add_diagnostic, new_run, opened
 
+import upwell
+
 pytestmark = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="see the README's known issues"
 )
 
 
-def test_an_exact_time_that_came_first_is_not_taken_for_a_float32(url):
+def test_an_exact_time_that_is_written_between_float32_ones_is_not_taken_for_one(store, name, url):
     units = {"units": "days since 1950-01-01"}
-    exact = "time", np.float64([28128 + 1 / 128]), units  # It is 00:11:15.
-    times = [exact, ("time", np.float32([28129]), units), pd.to_datetime(["2027-01-05T00:10"])]
-    assert len(upsert_each(url, times)) == 3
+    rough = "time", np.float32([28127 + 1 / 128, 28128, 28129 + 1 / 128]), units
+    upwell.to_upwell(xr.decode_cf(xr.Dataset({"level": ("time", [7] * 3)}, {"time": rough})), url)
+    store[name]["time"][1] = 28128 + 1 / 128  # It is 00:11:15.
+    assert upsert_each(url, [pd.to_datetime(["2027-01-05T00:10"])]) == [7, 7, 7, 0]
 
 
 def test_a_late_variable_that_was_computed_from_a_withdrawn_step_is_not_shown(store, name):
@@ -30,14 +33,3 @@ def test_a_late_variable_that_was_computed_from_a_withdrawn_step_is_not_shown(st
     run.append({"time": 18, "sst": np.zeros(4)})
     kelvin[3] = derived
     assert opened(run).kelvin[3, 0] != 18 + 273
-
-
-@pytest.mark.parametrize("gap", ["grown", "tiles", "transaction"])
-def test_a_packing_that_is_set_later_leaves_unwritten_cells_missing(store, name, gap):
-    run, packing = store.create_group(name), {"scale_factor": 0.01, "add_offset": 280.0}
-    array = run.create_array("v", (2 if gap == "grown" else 3, 3), "i2", dims=("time", "x"))
-    with store.transaction() as change:
-        change.write(array, {"grown": np.s_[:], "tiles": np.s_[:, 0], "transaction": 0}[gap], 5)
-        change.set_attrs(array, packing)
-    run.resize(time=3)
-    assert xr.open_dataset(run, published=False).v[2, 2].isnull()

@@ -561,3 +561,34 @@ def test_a_follower_waits_for_a_field_that_is_written_in_bands(store, name, targ
     with pytest.raises(KeyboardInterrupt):
         upwell.mirror_files(run, target, follow=True)
     assert of_copy(target)["grid/mask"][1].sum() == 8
+
+
+def test_an_open_reader_fails_after_two_widenings(store, name, target):
+    def replace(dtype):
+        data = xr.Dataset({"v": (("time", "x"), np.full((1, 64), 8, dtype))})
+        chunks = {"time": (64 << 10) // data.v.nbytes}
+        upwell.to_upwell(data, store.url(name), mode="w", chunks=chunks)
+        upwell.mirror_files(store[name], target)
+        return xr.open_zarr(target)
+
+    outdated, _, reader = map(replace, ("i2", "f4", "f8"))
+    assert (reader.v.values == 8).all()
+    with pytest.raises(ValueError, match=r"reshape|larger than"):
+        outdated.v[0].load()
+
+
+def test_an_open_reader_never_unpacks_the_cells_of_another_packing(store, name, target):
+    def replace(scale):
+        attrs = {"scale_factor": np.float32(scale), "_FillValue": np.int16(-9)}
+        data = xr.Dataset({"v": (("y", "x"), np.full((2, 3), 8, "i2"), attrs)})
+        upwell.to_upwell(data, store.url(name), mode="w")
+        upwell.mirror_files(store[name], target)
+        assert (xr.open_zarr(target).v.values == 8 * scale).all()
+        return xr.open_zarr(target)
+
+    *outdated, reader = map(replace, (1, 2, 4))
+    replace(4)
+    assert (reader.v.values == 32).all()
+    for own in outdated:
+        with pytest.raises(ValueError, match=r"reshape|larger than"):
+            own.v.load()

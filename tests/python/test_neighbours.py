@@ -3,9 +3,11 @@
 import subprocess
 import sys
 import threading
+from functools import partial
 
 import dask
 import dask.array as da
+import dask.bag as db
 import distributed
 import numpy as np
 import pytest
@@ -29,6 +31,25 @@ def client():
         yield client
 
 
+def from_function(read):
+    return da.map_blocks(read, chunks=((8,), (2,)), meta=np.empty((0, 0)))
+
+
+def from_cluster(cluster, name):
+    return dask.delayed(lambda clusters: clusters[0][name][:])([cluster])
+
+
+def reader_of(array):
+    class Base:
+        def __call__(self):
+            return array[:]
+
+    class Reader(Base):
+        pass
+
+    return Reader()
+
+
 OPENINGS = [
     lambda array: xr.open_dataset(array, chunks={}),
     lambda array: xr.open_dataarray(array, chunks={}, inline_array=True) + 0,
@@ -36,6 +57,10 @@ OPENINGS = [
     lambda array: xr.open_dataarray(array, chunks={}).mean().data,
     lambda array: da.from_array(array),
     lambda array: dask.delayed(np.mean)(da.from_array(array)),
+    lambda array: from_function(partial(np.array, array)),
+    lambda array: from_function(lambda: array[:]),
+    lambda array: from_cluster(upwell.Cluster(array._session), array.name),
+    lambda array: dask.delayed(reader_of(array))(),
 ]
 
 
@@ -56,6 +81,88 @@ def test_a_persisted_copy_leaves_its_original_fresh(field, client, opening, way)
         assert values(lazy.persist()) == {3}
 
 
+@pytest.mark.parametrize("way", ["threads", "method", "client"])
+@pytest.mark.parametrize(
+    "then",
+    [
+        lambda bag: bag,
+        lambda bag: bag.filter(bool),
+        lambda bag: bag.map(lambda total: [total]).flatten(),
+        lambda bag: bag.map_partitions(np.fromiter, float),
+    ],
+)
+def test_a_persisted_bag_can_be_used_again(field, client, then, way):
+    with dask.config.set(scheduler="threads" if way == "threads" else client):
+        lazy = then(db.range(8, npartitions=2).map(lambda step: field[step].sum()))
+        kept = client.persist(lazy) if way == "client" else lazy.persist()
+        assert kept.sum().compute() == 16
+        field[:] = 3
+        assert [bag.sum().compute() for bag in (kept, lazy, kept)] == [16, 48, 16]
+
+
+@pytest.mark.parametrize("way", ["threads", "method", "client"])
+@pytest.mark.parametrize("then", [lambda frame: frame, lambda frame: frame[0].mean()])
+def test_dataframes_that_are_persisted_in_turn_stay_apart(field, client, then, way):
+    pytest.importorskip("pyarrow")
+    persist = client.persist if way == "client" else lambda lazy: lazy.persist()
+    with dask.config.set(scheduler="threads" if way == "threads" else client):
+        lazy = then(da.from_array(field, chunks=2).to_dask_dataframe())
+        assert values(old := persist(lazy)) == {1}
+        field[:] = 3
+        new = persist(lazy)
+        assert [*map(values, (old, new, new - old, lazy - old))] == [{1}, {3}, {2}, {2}]
+
+
+@pytest.mark.parametrize("opening", [lambda array: array, partial(xr.open_dataarray, cache=False)])
+def test_a_scattered_handle_is_read_afresh(field, client, opening):
+    def total(cells):
+        return float(np.sum(cells[:]))
+
+    (sent,) = client.scatter([opening(field)])
+    lazy = dask.delayed(total)(sent) + 0
+
+    def start():
+        calls = [client.submit(total, sent), *client.map(total, [sent]), client.compute(lazy)]
+        return [*calls, *client.futures_of(client.persist(lazy))]
+
+    graph = lazy.__dask_graph__()
+    running = client.get(graph, list(graph), sync=False)  # It holds every result.
+    client.gather(running)
+    earlier = start()
+    assert client.gather(earlier) == [16] * 4
+    field[:] = 3
+    assert client.gather(start()) == [48] * 4
+
+
+class OldCellsError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OldCellsError, reason="see the README's known issues")
+@pytest.mark.parametrize("opens", ["the same task", "an earlier task"])
+def test_a_handle_that_a_task_has_made_is_read_afresh(store, field, client, opens):
+    def connect(address, name):
+        return upwell.connect(address)[name]
+
+    def total(*where):
+        return (connect(*where) if opens == "the same task" else where[0])[:].sum()
+
+    where = [store.address, field.name]
+    if opens == "an earlier task":
+        where = [client.submit(connect, *where)]
+    earlier = client.submit(total, *where)
+    assert earlier.result() == 16
+    field[:] = 3
+    assert client.submit(total, *where, pure=False).result() == 48
+    if client.submit(total, *where).result() == earlier.result():
+        raise OldCellsError
+
+
+def test_calls_without_a_handle_are_still_shared(field, client):
+    _, numbers = client.scatter(field), client.scatter(np.arange(3))
+    assert client.submit(np.sum, numbers).key == client.submit(np.sum, numbers).key
+
+
 def shuffled(array):
     return xr.open_dataarray(array, chunks={}).data.rechunk((8, 1), method="p2p") + 0
 
@@ -73,6 +180,25 @@ def test_a_computation_takes_no_blocks_from_one_that_runs(field, client, opening
     with dask.config.set(scheduler=client):
         assert [*map(values, (first.result(), second.result(), lazy))] == [{1}, {3}, {3}]
         assert values(lazy.persist(optimize_graph=optimize)) == {3}
+
+
+@pytest.mark.parametrize("optimize", [False, True])
+def test_a_shuffle_takes_blocks_from_elsewhere_too(field, client, optimize):
+    joined = da.concatenate([da.zeros((8, 2), chunks=2) + 2, da.from_array(field, chunks=2)])
+    with dask.config.set({"array.chunk-size": 32}):  # Or dask would merge the blocks first.
+        series = client.compute(joined.rechunk((16, 1), method="p2p"), optimize_graph=optimize)
+    assert series.result()[:, 1].tolist() == [2] * 8 + [1] * 8
+
+
+def test_a_call_is_not_taken_for_an_earlier_one(field, client):
+    def total(cells):
+        return float(cells.sum().compute(scheduler="sync"))
+
+    lazy = xr.open_dataarray(field, chunks={})
+    earlier = [client.submit(total, lazy), *client.map(total, [lazy])]
+    assert client.gather(earlier) == [16, 16]
+    field[:] = 3
+    assert client.gather([client.submit(total, lazy), *client.map(total, [lazy])]) == [48, 48]
 
 
 def test_what_is_persisted_beside_cells_keeps_its_name(field, client):
@@ -103,6 +229,25 @@ print((lazy - kept).mean().compute(), plain.sum().compute())
 def test_persist_may_be_imported_before_upwell(store, field):
     command = [sys.executable, "-c", BOUND_EARLY, store.address, field.name]
     assert subprocess.check_output(command, text=True) == "2.0 2.0\n"
+
+
+NEVER_TOKENIZED = """
+import sys, upwell
+field = upwell.connect(sys.argv[1])[sys.argv[2]]
+assert "dask" not in sys.modules
+import dask, dask.array as da, distributed
+
+with distributed.Client(n_workers=1, processes=False, dashboard_address=None):
+    lazy = da.from_array(field, name=False).mean(), dask.delayed(lambda: field[:].mean())()
+    distributed.wait(kept := dask.persist(*lazy))
+    field[:] = 3
+    print(*(one.compute() for one in (*lazy, *kept)))
+"""
+
+
+def test_cells_are_fresh_though_dask_never_asks_for_their_token(store, field):
+    command = [sys.executable, "-c", NEVER_TOKENIZED, store.address, field.name]
+    assert subprocess.check_output(command, text=True) == "3.0 3.0 1.0 1.0\n"
 
 
 def test_a_result_that_is_held_leaves_its_original_fresh(field, client):

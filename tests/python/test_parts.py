@@ -142,7 +142,11 @@ def test_tickets_go_stale_unless_they_are_held(hasty, store):
     forgotten = ticket_for(hasty, array, 0, 1)
     with pytest.raises(upwell.InvalidArgument, match="another cluster"):
         store.commit([forgotten])
-    time.sleep(5)
+    probe = hasty.create_array("probe", 1, "i4")
+    with pytest.raises(upwell.TimedOut, match="stale"):  # A hold would keep one that is still good.
+        for later in [ticket_for(hasty, probe, 0, 1) for _ in range(12)]:
+            time.sleep(5)
+            hasty.commit([later])
     deadline = time.monotonic() + 120
     while True:
         with hasty.hold_parts():

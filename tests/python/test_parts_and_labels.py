@@ -117,7 +117,7 @@ def test_a_planned_restart_empties_nothing_that_is_published_meanwhile(store, na
     assert (ice[0, 0], run["time"][0]) == (7, 6)
 
 
-def test_a_planned_restart_spares_a_late_variable_that_is_published_meanwhile(store, name):
+def test_a_planned_restart_relabels_a_late_variable_that_is_published_meanwhile(store, name):
     run = new_run(store, name, [6])
     run.unpublish(0)
     ice = run.create_array("ice", (1, 4), "f4", dims=("time", "x"))
@@ -125,9 +125,9 @@ def test_a_planned_restart_spares_a_late_variable_that_is_published_meanwhile(st
     draft = Draft(0)
     grow(run._session, draft, run._contents(), "time", {"time": [3]})
     ice.publish(0)
-    with pytest.raises((ShapeChanged, ValueError)):
-        run._session.writer().commit(draft.edits)
-    assert (ice[0, 0], run["sst"][0, 0], run["time"][0]) == (7, 6, 6)
+    run._session.writer().commit(draft.edits)
+    assert np.isnan([ice[0], run["sst"][0]]).all()
+    assert (run["time"][0], ice.latest()) == (3, None)
 
 
 @pytest.mark.parametrize("goes_on", ["ticket", "append", "resize"])

@@ -10,7 +10,6 @@ from functools import partial
 
 import dask
 import dask.array as da
-import dask.graph_manipulation
 import distributed
 import numpy as np
 import pytest
@@ -20,6 +19,7 @@ import upwell
 from upwell import _commit, to_upwell
 from upwell._files import overwrites
 from upwell._staging import Staging
+from upwell._xarray import reruns
 from upwell._xarray.once import Once
 
 
@@ -433,10 +433,12 @@ def test_a_copy_that_dask_runs_again_stops_the_first(store, name, url, workers, 
     to_upwell(steps(0, 6), url)
     monkeypatch.setattr(_commit.Draft, "write", pause)
     monkeypatch.setattr(Once, "finish", noting)
+    runs = itertools.count()  # The second computation passes for a rerun of the first.
+    monkeypatch.setattr(reruns, "_this_run", lambda _: (name, next(runs)))
     pending = to_upwell(steps(0, 6, value=7).chunk(), url, mode="r+", atomic=False, compute=False)
     first = workers.compute(pending)
     assert paused.wait(60)
-    second = workers.compute(dask.graph_manipulation.clone(pending))
+    second = workers.compute(pending)
     assert isinstance(second.exception(), upwell.OutcomeUnknown)
     store[name]["v"][:] = 8
     go.set()
@@ -463,18 +465,73 @@ def test_a_frame_that_cannot_read_anything_appears_at_once(store, name, url, mak
     assert store[name].sizes == {"time": 2}
 
 
-@pytest.mark.parametrize(
-    "how", [{"mode": "r+"}, {"mode": "a"}, {"mode": "w"}, {"region": "auto", "atomic": False}]
-)
-def test_a_write_that_dask_runs_again_commits_once(store, name, url, workers, how):
+def wait_on(workers, is_so):
+    while not workers.run_on_scheduler(lambda dask_scheduler: is_so(dask_scheduler.tasks)):
+        time.sleep(0.01)
+
+
+def rerun(workers, future):
+    """Loses its result and all that led to it, as a worker's death does. Gives the new error."""
+    key = future.key
+    future.result()
+    wait_on(workers, lambda tasks: all(t.state == "released" for t in tasks[key].dependencies))
+    workers.run_on_scheduler(
+        lambda dask_scheduler: dask_scheduler.transitions({key: "released"}, "lost")
+    )
+    wait_on(workers, lambda tasks: tasks[key].state in ("memory", "erred"))
+    return workers.submit(str, future).exception()
+
+
+WAYS_TO_WRITE = [{"mode": "r+"}, {"mode": "a"}, {"mode": "w"}, {"region": "auto", "atomic": False}]
+
+
+def adding_one(store, name, url, how):
+    """Stores ones, and returns what adds one to them."""
     to_upwell(steps(0, 6, value=1), url)
     cells = da.from_delayed(dask.delayed(read_by_name)(store.address, name), (2,), float)
-    pending = to_upwell(steps(0, 6).assign(v=("time", cells + 1)), url, compute=False, **how)
-    for _ in range(2):
-        workers.compute(pending).result()
-        while workers.run_on_scheduler(lambda dask_scheduler: len(dask_scheduler.tasks)):
-            time.sleep(0.01)  # It has to forget the results, as when their worker dies.
-        assert store[name]["v"][:].tolist() == [2, 2]
+    return to_upwell(steps(0, 6).assign(v=("time", cells + 1)), url, compute=False, **how)
+
+
+@pytest.mark.parametrize("how", WAYS_TO_WRITE)
+def test_a_write_that_dask_runs_again_commits_once(store, name, url, workers, how):
+    assert rerun(workers, workers.compute(adding_one(store, name, url, how))) is None
+    assert store[name]["v"][:].tolist() == [2, 2]
+
+
+def test_a_rerun_that_fails_does_not_deny_the_commit(store, name, url, workers):
+    to_upwell(steps(0, 6, value=1), url)
+    pending = to_upwell(xr.open_dataset(url, chunks={}) + 1, url, mode="w", compute=False)
+    assert isinstance(rerun(workers, workers.compute(pending)), upwell.OutcomeUnknown)
+    with pytest.raises(upwell.NotFound):  # A new computation has committed nothing.
+        pending.compute(scheduler=workers)
+    assert store[name]["v"][:].tolist() == [2, 2]
+    workers.submit(uuid.uuid4, pure=False).result()  # The worker has heard what is cancelled.
+    while any(workers.run(lambda dask_worker: dask_worker.state.executing_count).values()):
+        time.sleep(0.01)
+    with contextlib.suppress(upwell.NotFound):
+        store.delete(".staging")  # What the failed runs have left.
+
+
+@pytest.mark.parametrize("how", WAYS_TO_WRITE)
+def test_each_computation_of_a_write_writes(store, name, url, workers, how):
+    to_upwell(steps(0, 6, value=1), url)
+    source = store.create_array(f"{name}-source", 2, "f8")
+    cells = da.from_array(source).map_blocks(lambda block: block * 2)
+    pending = to_upwell(steps(0, 6).assign(v=("time", cells)), url, compute=False, **how)
+    ways, held = [workers.compute, workers.compute, workers.persist, workers.persist], []
+    for value, way in enumerate(ways, 1):
+        source[:] = value
+        held.append(way(pending))
+        workers.gather(workers.futures_of(held[-1]))
+        assert store[name]["v"][:].tolist() == [2 * value] * 2
+
+    def twice():
+        for value in (5, 6):
+            source[:] = value
+            pending.compute(scheduler="sync")
+
+    workers.submit(twice).result()
+    assert store[name]["v"][:].tolist() == [12, 12]
 
 
 def test_a_frame_is_returned_though_the_cluster_falls_silent_after_it(store, url, monkeypatch):

@@ -115,3 +115,28 @@ def test_weights_of_the_same_run_follow_an_append_during_the_call(store, name, m
 
     monkeypatch.setattr(upwell._weighing, "_snapshot_of", append_first)
     assert sst.reduce("mean", "x", weights=depth).tolist() == [2, 5]
+
+
+@pytest.mark.parametrize("older", ["weights", "cells", "both"])
+def test_weights_of_another_version_of_the_group_go_by_their_labels(store, name, url, older):
+    data = xr.Dataset(
+        {"sst": ("lat", [1.0, 2, 3]), "south": ("lat", [1.0, 0, 0])}, {"lat": [-60, 0, 60]}
+    )
+    upwell.to_upwell(data, url)
+    with store[name].snapshot() as before:
+        upwell.to_upwell(data.sortby("lat", ascending=False), url, mode="w")
+        with store[name].snapshot() as after:
+            pairs = {"weights": (store[name], before), "cells": (before, store[name])}
+            cells, weights = pairs.get(older, (after, before))
+            assert cells["sst"].reduce("mean", weights=weights["south"]) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its snapshot holds no labels")
+def test_weights_of_a_snapshot_of_one_array_are_not_matched_by_index(store, name, url):
+    data = xr.Dataset(
+        {"sst": ("lat", [1.0, 2, 3]), "south": ("lat", [1.0, 0, 0])}, {"lat": [-60, 0, 60]}
+    )
+    upwell.to_upwell(data, url)
+    with store[name]["south"].snapshot() as south:
+        upwell.to_upwell(data.sortby("lat", ascending=False), url, mode="w")
+        assert store[name]["sst"].reduce("mean", weights=south) == 1

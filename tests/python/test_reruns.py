@@ -225,10 +225,10 @@ def test_a_second_rerun_is_not_published_beside_a_late_variable_of_the_first(run
     run["sst"][3] = other[3] = 20
     run.unpublish(3)
     run["sst"][3] = 30
-    with refused():
-        run.publish(3)
-    other[3] = 30
     run.publish(3)
+    assert opened(run).other[3].isnull().all() and (other[3] == 20).all()
+    other[3] = 30
+    assert (opened(run).other[3] == 30).all()
 
 
 def test_a_second_rerun_is_not_published_beside_what_the_first_published_alone(store, name):

@@ -329,3 +329,34 @@ def test_a_restored_field_that_ends_in_fill_is_still_static(store, name, backup,
     assert not backup()(name, f"{name}-back")
     upwell.mirror_files(store[f"{name}-back"], tmp_path / "copy")
     assert (tmp_path / "copy/depth/c/0/0").exists()
+
+
+def test_a_restart_that_is_under_way_goes_on_in_the_copy(store, name, backup):
+    run = store.create_group(name)
+    run.create_array("time", 0, "i8", dims="time")
+    for path, order in (("across", "x"), ("u", "time"), ("v", "time")):
+        run.create_array(path, (0, 2), "f4", dims=("time", "x"), order=order)
+    run.append({"time": [0, 1]} | dict.fromkeys(["across", "u", "v"], np.ones((2, 2))))
+    run.unpublish(0)
+    run["u"][0] = 2
+    run["u"].publish(0)
+    run.create_array("late", (2, 2), "f4", dims=("time", "x"))[:] = 5
+    assert not backup()(name, f"{name}-copy")
+    copy = store[f"{name}-copy"]
+    for step in range(2):
+        copy["u"][step] = copy["v"][step] = 2
+        with pytest.raises(ValueError, match="across' has not been written"):
+            copy.publish(step)
+        copy["across"][step, 0] = 2
+        copy.publish(step)
+    data = xr.load_dataset(copy, published=True)
+    np.testing.assert_array_equal(data.across, [[2, np.nan]] * 2)
+    np.testing.assert_array_equal(data.late[:, 0], [5, np.nan])
+    store.delete(f"{name}-copy")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its copy has a longer name")
+def test_a_name_of_nearly_the_longest_length_is_restored(store, name, backup):
+    path = "/".join([name, *["n" * 200] * 5])[:1020]
+    store.create_array(path, 1, "i4")
+    assert backup()(name, f"{name[:-1]}x") == ""

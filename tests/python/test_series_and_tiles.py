@@ -575,3 +575,36 @@ def test_columns_that_were_left_out_are_not_at_zero(store, shown, series):
     data = level([0], lon=np.array([0.0, 0, -2, -1, 0, 1])) + np.arange(6)
     upwell.to_upwell(data, store.url(shown))
     assert table(series(at="0 10")).sst.tolist() == [4]
+
+
+def test_a_maps_unlimited_rows_are_no_steps(store, shown, series, drawn, tmp_path):
+    lon, lat = np.meshgrid(np.arange(0, 40.0, 2), np.arange(0, 24.0, 2))
+    places = {"lat": (("y", "x"), lat), "lon": (("y", "x"), lon + lat / 10)}
+    data = xr.Dataset({"sst": (("y", "x"), lat)}, places)
+    data.to_netcdf(tmp_path / "rows.nc", unlimited_dims=["y"])
+    upwell.import_files(tmp_path / "rows.nc", store, shown)
+    assert table(series(at="21 10")).sst.tolist() == [10]
+    assert values_in(drawn()) == [*range(0, 24, 2)]
+
+
+@pytest.mark.parametrize(
+    ("odd", "dims", "units"),
+    [("tau", "time", "hours since analysis"), ("age", "time", "days since 0000-01-01"),
+     ("level", (), "m")],
+)  # fmt: skip
+def test_a_variable_that_xarray_cannot_read_spoils_no_other(store, shown, series, odd, dims, units):
+    upwell.to_upwell(level([3]), store.url(shown))
+    store[shown].create_array("depths", 2, "f4", dims="level")
+    own = store[shown].create_array(odd, (1,) * bool(dims), "f8", dims=dims, attrs={"units": units})
+    own[...] = 0
+    assert table(series("&parameter-name=sst")).sst.tolist() == [3]
+
+
+@pytest.mark.parametrize(("dtype", "marker"), [("f4", 1e20), ("i2", -99)])
+def test_gdal_is_told_of_a_missing_value(store, shown, get, tmp_path, dtype, marker):
+    with netCDF4.Dataset(tmp_path / "land.nc", "w") as file:
+        file.createDimension("x", 2)
+        file.createVariable("sst", dtype, "x").missing_value = np.array(marker, dtype)
+    upwell.import_files(tmp_path / "land.nc", store, shown)
+    listed = get(f"/gdal/{shown}.json").json()["refs"]
+    assert json.loads(listed["sst/.zarray"])["fill_value"] == np.array(marker, dtype)

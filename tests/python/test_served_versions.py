@@ -5,6 +5,7 @@ import random
 
 import numpy as np
 import pytest
+import requests
 import xarray as xr
 from test_c_appends import append  # noqa: F401
 from test_open_clients import _running, server, store  # noqa: F401
@@ -429,3 +430,20 @@ def test_groups_of_one_tree_are_not_given_from_two_versions(server, store, name,
         run["v"][0] = 1
     with pytest.raises(Exception, match="410") if is_one_tree else contextlib.nullcontext():
         assert ice["v"][0, 0] == 1
+
+
+def test_a_first_step_amid_an_opening_by_netcdf_is_refused(server, store, name):
+    run = store.create_group(name)
+    run.create_array("time", 0, "f8", dims="time")
+    run.create_array("u", (0, 4), "f4", dims=("time", "x"))
+    with requests.Session() as client:
+        client.headers.update(server.headers | {"User-Agent": "oc4.9.2"})
+
+        def ask(*parts):
+            address = f"{server.url}/published/dap/{name}"
+            return [client.get(f"{address}.{part}").status_code for part in parts]
+
+        assert ask("dds", "das") == [200, 200]
+        run.append({"time": 6, "u": np.ones(4)})
+        assert ask("dds") == [410]
+        assert set(ask("dds", "das", "dds", "dods?u")) <= {200, 203}

@@ -387,7 +387,7 @@ def test_a_dropped_first_cell_of_text_is_refused_like_any_other(store, name):
 
 def test_a_snapshot_keeps_a_late_variables_withdrawn_step_after_a_later_write(run, tmp_path):
     kelvin = add_diagnostic(run)
-    run.unpublish(3, keep_cells=True)
+    run.unpublish(3)
     run["sst"][3] = 18
     run.publish(3)
     with run.snapshot() as issued:

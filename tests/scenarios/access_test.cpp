@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/limits.h"
 #include "client/catalog/snapshots.h"
 #include "client/catalog/users.h"
 #include "client/write/write.h"
@@ -252,6 +253,52 @@ TEST_F(Tokens, AWriteThatARevocationOvertakesNeverCommits) {
   EXPECT_THAT(scenario.Await(write).message(), HasSubstr("revoked"));
 }
 
+TEST_F(Tokens, UsersAreListedThoughTheirRightsFillSeveralMessages) {
+  const std::vector<std::string> rights(kMaxRightsPerUser, std::string(kMaxNameBytes, 'x'));
+  std::vector<std::string> names;
+  for (int i = 0; i < kMaxMessageHeadBytes / (kMaxRightsPerUser * kMaxNameBytes) + 1; ++i)
+    Enrol(scenario, {.name = names.emplace_back(fmt::format("u{:03}", i)), .read = rights});
+  const auto users = scenario.world.Run(ListUsers(scenario.testbed.client));
+  ASSERT_EQ(users.status().message(), "");
+  EXPECT_TRUE(std::ranges::equal(*users, names, {}, &upwell::User::name));
+}
+
+TEST_F(Tokens, AConditionOnAGuessedIdTellsNoName) {
+  Enrol(scenario, {.name = "ana", .write = {"scratch"}});
+  for (const bool as_rank : {false, true}) {
+    pb::Change change = NewChange();
+    change.add_edits()->mutable_expect_shape()->set_array(scenario.array.id);
+    if (as_rank) change.mutable_share()->set_ranks(1);
+    ASSERT_THAT(Send("writer", change).message(), HasSubstr("'ocean'"));
+    SetId({2, ++changes}, &change);
+    if (as_rank) SetId({3, changes}, change.mutable_share());
+    const Response response = Send("ana", change);
+    EXPECT_EQ(response.code(), Raw(Code::kPermissionDenied));
+    EXPECT_THAT(response.message(), testing::Not(HasSubstr("ocean")));
+  }
+}
+
+TEST_F(Tokens, ARenameOpensNoEarlierSnapshot) {
+  Enrol(scenario, {.name = "ana", .read = {"public"}});
+  const std::string owner = scenario.Keepers().front()->address;
+  Client& admin = scenario.testbed.client;
+  ASSERT_TRUE(scenario.world.Run(TakeSnapshot(admin, ArrayId{}, {}, "before")).ok());
+  const Transaction rename{.edits = {edit::Rename{"ocean", "public/sst"}}};
+  ASSERT_TRUE(scenario.world.Run(Commit(admin, rename)).ok());
+
+  pb::DescribeRequest request;
+  request.set_snapshot("before");
+  EXPECT_EQ(Call<DescribeMethod>("reader", owner, request)->message.catalog().arrays_size(), 1);
+  EXPECT_EQ(Call<DescribeMethod>("ana", owner, request)->message.catalog().arrays_size(), 0);
+  pb::ReadRequest read;
+  read.set_array(scenario.array.id);
+  Encode(scenario.one_chunk, read.add_selections()->mutable_box());
+  read.mutable_selections(0)->add_ordinals(0);
+  EXPECT_EQ(Call<ReadMethod>("ana", owner, read).status().message(), "");
+  read.set_snapshot("before");
+  EXPECT_EQ(Call<ReadMethod>("ana", owner, read).code(), Code::kPermissionDenied);
+}
+
 // The node has the cells and the user's connection, and does not hear of the revocation.
 TEST(Revocation, HoldsOnANodeThatIsCutOffFromTheLog) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
@@ -269,13 +316,18 @@ TEST(Revocation, HoldsOnANodeThatIsCutOffFromTheLog) {
       return scenario.world.Run(ana.Call<HintMethod>(deaf.address, hint, kNever)).ok();
     };
     ASSERT_EQ(ask(), Code::kOk);
+    const auto gets_status = [&] {
+      return scenario.world.Run(ana.Call<StatusMethod>(deaf.address, {}, kNever)).ok();
+    };
     ASSERT_TRUE(is_heard());
+    ASSERT_TRUE(gets_status());
     for (const Machine& other : scenario.cluster.machines) {
       if (&other != &deaf) scenario.world.network().Cut(other.host, deaf.host);
     }
     scenario.world.network().Cut(deaf.host, SimLogStore::kHost);
     ASSERT_TRUE(scenario.world.Run(RevokeUser(scenario.testbed.client, "ana")).ok());
     EXPECT_FALSE(is_heard()) << seed;
+    EXPECT_FALSE(gets_status()) << seed;
     EXPECT_NE(ask(), Code::kOk) << seed;
   }
 }

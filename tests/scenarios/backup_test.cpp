@@ -9,6 +9,7 @@
 #include "client/cluster/metadata.h"
 #include "client/read/read.h"
 #include "client/write/write.h"
+#include "node/archive/archive_names.h"
 #include "recovery/moments.h"
 #include "recovery/restore.h"
 #include "scenarios/scenario.h"
@@ -169,6 +170,17 @@ TEST_F(Backups, KeepTheLastMomentsWholeAndFreeTheRest) {
   EXPECT_EQ(destination.objects.size(), objects_of_one);
 }
 
+TEST_F(Backups, ARepeatFreesWhatTheLastOneCouldNot) {
+  ASSERT_TRUE(Run().ok());
+  const std::size_t objects_of_one = destination.objects.size();
+  RewriteForGood();
+  destination.undeletable = "shards/";
+  EXPECT_NE(Run({.keep = 1})->why_unfreed, "");
+  destination.undeletable.reset();
+  ASSERT_TRUE(Run().ok());
+  EXPECT_EQ(destination.objects.size(), objects_of_one);
+}
+
 TEST_F(Backups, LeaveAPlaceAloneThatOnlyLooksEmpty) {
   struct Unlisted : Archive {
     explicit Unlisted(Archive& shown) : real(shown) {}
@@ -204,6 +216,32 @@ TEST_F(Backups, LoseNoMomentWithAnyOneEmptyObject) {
     ASSERT_EQ(Run({.read_unix_s = clock}).status().message(), "");
     EXPECT_THAT(destination.objects, testing::IsSupersetOf(sound));
     EXPECT_EQ(Moments().back().made_unix_s, first_unix_s);
+  }
+}
+
+TEST_F(Backups, KeepAMomentWhosePointOrStampsAreOutOfSight) {
+  destination.is_backup = true;
+  const BackupOptions options{.keep = 4, .read_unix_s = [&] { return world.now() / 1s + 1; }};
+  for (int day = 0; day < 4; ++day, RewriteForGood()) ASSERT_TRUE(Run(options).ok());
+  const auto sound = destination.objects;
+  const std::vector<Version> made = SoundMoments();
+  std::vector<BackupMoment> kept = Moments();
+  kept.pop_back();
+  for (const BackupMoment& moment : kept) {
+    for (const bool stamps_too : {false, true}) {
+      SCOPED_TRACE(fmt::format("{}, stamps too: {}", Raw(moment.taken_at), stamps_too));
+      destination.objects = sound;
+      const std::string stamp = fmt::format("{}{}-", kStampPrefix, Raw(moment.taken_at));
+      for (const auto& [name, bytes] : sound) {
+        if (ParseRecoveryPointName(name) == moment.taken_at ||
+            (stamps_too && name.starts_with(stamp))) {
+          destination.unseen.insert(name);
+        }
+      }
+      EXPECT_EQ(Run(options).status().message(), "");
+      destination.unseen.clear();
+      EXPECT_THAT(SoundMoments(), testing::IsSupersetOf(std::span(made).last(3)));
+    }
   }
 }
 
@@ -311,6 +349,27 @@ TEST_F(BackupsOfDamage, KeepTheSoundCopyOfAHeldPackAndRestoreFromIt) {
   ASSERT_EQ(Run().status().message(), "");
   EXPECT_THAT(destination.objects, testing::IsSupersetOf(sound));
   EXPECT_EQ(RestoreTheArray().message(), "");
+}
+
+TEST_F(BackupsOfDamage, ReplaceNoSoundCopyThatIsOutOfSight) {
+  ASSERT_TRUE(Run().ok());
+  const auto sound = destination.objects;
+  const auto back_up_without_seeing = [&](std::set<std::string>& hidden) {
+    for (const auto& [name, bytes] : sound) {
+      if (bytes == LargestIn(destination)) hidden.insert(name);
+    }
+    EXPECT_EQ(Run({.if_damaged = IfDamaged::kGoOn}).status().message(), "");
+    hidden.clear();
+    EXPECT_THAT(destination.objects, testing::IsSupersetOf(sound));
+  };
+  SpoilParity();
+  std::string& pack = LargestIn(scenario.cluster.archive);
+  pack.resize(pack.size() - 100);
+  pack[20] ^= 1;
+  back_up_without_seeing(destination.unseen);
+  back_up_without_seeing(destination.hollow);
+  CutThePackAndWriteIntoItsChunks();
+  back_up_without_seeing(destination.unseen);
 }
 
 TEST_F(BackupsOfDamage, NameTheCellsThatWriteBackHasPassedOver) {

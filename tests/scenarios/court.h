@@ -11,12 +11,15 @@ namespace upwell::sim {
 
 inline bool IsNote(const Message& message) { return message.Calls<NoteMethod>(); }
 
-// `others` are the notaries but for the committer, which is one of them if it `sits`. The panel is
-// one bench of three, as on three machines, unless it has `spares`.
+// Stories run on one bench of three, as on three machines, and on the default panel.
+inline auto EachPanel() { return testing::Values(0, NodeLimits().spare_notaries); }
+
+// `others` are one bench of notaries, but for the committer, which is one of it if it `sits`.
+// `spares` have the remaining seats.
 struct Court : Stage {
   explicit Court(const NodeOptions& options = Scenario::Nodes(7), const std::string& token = "",
-                 std::uint64_t seed = 1, bool sits = true, int spares = 0)
-      : Stage(Scenario::WithSpareNotaries(options, spares), token, "reader", seed) {
+                 std::uint64_t seed = 1, bool sits = true, int spare_count = 0)
+      : Stage(Scenario::WithSpareNotaries(options, spare_count), token, "reader", seed) {
     world.RunFor(2 * options.failure_timeout);  // Nodes shun peers that failed them at the start.
     while (std::ranges::count(others = scenario.Notaries(), committer) != (sits ? 1 : 0)) {
       for (const Machine& machine : scenario.cluster.machines) {
@@ -31,7 +34,9 @@ struct Court : Stage {
       committer = &scenario.Committer();
     }
     std::erase(others, committer);
-    UPWELL_CHECK(others.size() == (sits ? 2U : 3U) + spares);
+    UPWELL_CHECK(others.size() == (sits ? 2U : 3U) + spare_count);
+    spares.assign(others.end() - spare_count, others.end());
+    others.resize(others.size() - spare_count);
     admin.SetCombines(false);
   }
 
@@ -52,12 +57,20 @@ struct Court : Stage {
     return ChunkWhere([&](const auto& keepers) { return keepers.front() == owner; });
   }
 
-  // No reader hears that notary.
-  void Silence(const Machine* notary) {
-    world.datagrams().detain = [host = notary->host](const Process& from, const Process& to) {
-      return from.host() == host && to.host() == "reader" ? Duration::max() : Duration{};
+  // The reader hears all notaries but these.
+  void DeafenTo(const std::vector<Machine*>& notaries) {
+    world.datagrams().detain = [=](const Process& from, const Process& to) {
+      const bool lost = std::ranges::count(notaries, from.host(), &Machine::host) > 0;
+      return lost && to.host() == "reader" ? Duration::max() : Duration{};
     };
   }
+  // It hears neither that notary, nor a spare in its place.
+  void Silence(Machine* notary) { DeafenTo(WithSpares({notary})); }
+  std::vector<Machine*> WithSpares(std::vector<Machine*> nodes) const {
+    nodes.insert(nodes.end(), spares.begin(), spares.end());
+    return nodes;
+  }
+  std::size_t seats() const { return 3 + spares.size(); }
   // They hear no more of the log.
   void Lag(const std::vector<Machine*>& nodes) {
     scenario.Hold([=](const Message& m) {
@@ -135,6 +148,7 @@ struct Court : Stage {
   Client& admin = scenario.testbed.client;
   Machine* committer = &scenario.Committer();
   std::vector<Machine*> others;
+  std::vector<Machine*> spares;
 };
 
 }  // namespace upwell::sim

@@ -16,10 +16,16 @@ namespace {
 
 enum class Victim : std::uint8_t { kNotary, kOther, kOtherThatHearsThePanel };
 
+struct Case {
+  Victim kind;
+  int spares = 0;
+};
+
 struct FalseDeath {
   // If the array `has_grown`, step 2 is there, but nobody has written it.
-  explicit FalseDeath(Victim kind, bool has_grown = true)
-      : hears_the_panel(kind == Victim::kOtherThatHearsThePanel) {
+  explicit FalseDeath(Case of, bool has_grown = true)
+      : scenario(Scenario::WithSpareNotaries(Scenario::Nodes(5 + of.spares), of.spares)),
+        hears_the_panel(of.kind == Victim::kOtherThatHearsThePanel) {
     const Transaction grow{.edits = {edit::Resize{scenario.array.id, {has_grown ? 3 : 2, 10, 16}}}};
     EXPECT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, grow)).ok());
     scenario.world.RunFor(2400ms);
@@ -27,7 +33,7 @@ struct FalseDeath {
     const std::vector<Machine*> notaries = scenario.Notaries();
     const auto suits = [&](const Machine* owner) {
       return owner != &scenario.Committer() &&
-             (std::ranges::count(notaries, owner) > 0) == (kind == Victim::kNotary);
+             (std::ranges::count(notaries, owner) > 0) == (of.kind == Victim::kNotary);
     };
     while (!suits(scenario.Keepers(0, column).front())) ++column;
     cells = {{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
@@ -82,23 +88,23 @@ struct FalseDeath {
     return {status, out};
   }
 
-  Scenario scenario{Scenario::WithSpareNotaries(Scenario::Nodes(5), 0)};  // Two have no seat.
+  Scenario scenario;  // Two nodes have no seat.
   const bool hears_the_panel;
   Box cells;
   Machine* victim = nullptr;
   User* reader = nullptr;
 };
 
-bool ReaderSeesNewCells(Victim kind) {
-  FalseDeath story(kind);
+bool ReaderSeesNewCells(Case of) {
+  FalseDeath story(of);
   const std::vector written(story.cells.cell_count() * kValueBytes, std::byte{7});
   story.cells[0] = {2, 3};
   EXPECT_TRUE(story.Strike({.writes = {{story.scenario.array.id, story.cells, written}}}));
   return story.Read(story.cells, {}).cells == written;
 }
 
-bool ReaderSeesNewLength(Victim kind, bool has_grown, int earlier_reads = 0) {
-  FalseDeath story(kind, has_grown);
+bool ReaderSeesNewLength(Case of, bool has_grown, int earlier_reads = 0) {
+  FalseDeath story(of, has_grown);
   const ReadOptions known{story.reader->handle.reader->array()->facts()->info.shape_version};
   for (int i = 0; i < earlier_reads; ++i) EXPECT_TRUE(story.Read(story.cells, known).status.ok());
   const bool quick = story.Strike({.edits = {edit::Resize{story.scenario.array.id, {4, 10, 16}}}});
@@ -106,10 +112,12 @@ bool ReaderSeesNewLength(Victim kind, bool has_grown, int earlier_reads = 0) {
   return story.Read(story.cells, known).status.code() == Code::kShapeChanged;
 }
 
-class FalseDeaths : public testing::TestWithParam<Victim> {};
+class FalseDeaths : public testing::TestWithParam<Case> {};
 INSTANTIATE_TEST_SUITE_P(OnAndOffThePanel, FalseDeaths,
-                         testing::Values(Victim::kNotary, Victim::kOther,
-                                         Victim::kOtherThatHearsThePanel));
+                         testing::Values(Case{Victim::kNotary}, Case{Victim::kOther},
+                                         Case{Victim::kOtherThatHearsThePanel},
+                                         Case{Victim::kNotary, 2}, Case{Victim::kOther, 2},
+                                         Case{Victim::kOtherThatHearsThePanel, 2}));
 
 TEST_P(FalseDeaths, HideNoNewCells) { EXPECT_TRUE(ReaderSeesNewCells(GetParam())); }
 
@@ -161,10 +169,10 @@ TEST_P(FalseDeaths, CostNoBarrierToAReadThatNeedsNoLength) {
 TEST(Sabotage, FalseDeath) {
   const absl::Cleanup mend = [] { active_sabotage.clear(); };
   active_sabotage = "notaries-cover-new-steps";
-  EXPECT_FALSE(ReaderSeesNewCells(Victim::kOtherThatHearsThePanel));
+  EXPECT_FALSE(ReaderSeesNewCells({Victim::kOtherThatHearsThePanel}));
   active_sabotage = "notaries-cover-length";
-  EXPECT_FALSE(ReaderSeesNewLength(Victim::kOtherThatHearsThePanel, true));
-  EXPECT_FALSE(ReaderSeesNewLength(Victim::kOtherThatHearsThePanel, false, 50));
+  EXPECT_FALSE(ReaderSeesNewLength({Victim::kOtherThatHearsThePanel}, true));
+  EXPECT_FALSE(ReaderSeesNewLength({Victim::kOtherThatHearsThePanel}, false, 50));
 }
 #endif
 

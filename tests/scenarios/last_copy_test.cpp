@@ -118,6 +118,35 @@ TEST_F(LastCopy, OfAPackThatCannotBeReadIsArchivedAgain) {
   ExpectWholeInTheArchive();
 }
 
+TEST_F(LastCopy, OfAPackThatKeepsFailingIsArchivedAgain) {
+  archive_.failing.insert(FirstImage().object);
+  world_.RunFor(2min);
+  ExpectWholeInTheArchive();
+}
+
+TEST_F(LastCopy, OfAPackThatIsListedButNotFoundIsArchivedAgain) {
+  archive_.hollow.insert(FirstImage().object);
+  world_.RunFor(2min);
+  ExpectWholeInTheArchive();
+}
+
+TEST_F(LastCopy, OfAPackThatHangsIsArchivedAgain) {
+  archive_.hung.insert(FirstImage().object);
+  world_.RunFor(2min);
+  ExpectWholeInTheArchive();
+}
+
+TEST_F(LastCopy, APackThatKeepsFailingIsALossUntilItAnswers) {
+  EvictAll();
+  archive_.failing.insert(FirstImage().object);
+  world_.RunFor(2min);
+  EXPECT_GT(Total("losses_now"), 0);
+  EXPECT_GT(CountLosses(), 0U);
+  archive_.failing.clear();
+  world_.RunFor(1min);
+  ExpectWholeInTheArchive();
+}
+
 TEST_F(LastCopy, OfAMissingPackOutlastsAnEvictionAsSoonAsTheLossIsKnown) {
   archive_.objects.erase(FirstImage().object);
   EXPECT_GT(CountLosses(), 0U);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "scenarios/scenario.h"
+#include "sim/cluster/start_in_doubt.h"
 
 namespace upwell::sim {
 namespace {
@@ -72,6 +73,29 @@ TEST_F(LongGone, ALogFromBeforeTheirReturnIsNotServed) {
   cluster_.log.Restore(before);
   EXPECT_FALSE(Boot({2}));
   EXPECT_FALSE(Boot({0}));
+}
+
+TEST(SimulatedOperator, VouchesOnlyForAStartThatWaitsForDisksInDoubt) {
+  Scenario scenario(Scenario::Nodes(3));
+  Cluster& cluster = scenario.cluster;
+  World& world = scenario.world;
+  const auto batch = [&] {
+    world.RunFor(20s);
+    return world.Run(BatchInDoubt(cluster, world.runtime()));
+  };
+  EXPECT_EQ(batch(), std::nullopt);
+  cluster.archive.conditions.away = cluster.log.conditions.away = true;
+  for (Machine& machine : cluster.machines) cluster.PowerOff(machine, 1s);
+  for (const std::size_t wiped : {1, 2}) cluster.machines[wiped].disk.Restore({});
+  EXPECT_EQ(batch(), std::nullopt) << "they wait for etcd";
+  cluster.log.conditions.away = false;
+  const std::uint64_t end = cluster.log.last_batch();
+  ASSERT_EQ(batch(), end);
+
+  cluster.node_options().trust_log_through = end;
+  cluster.Kill(cluster.machines[0], 0s);
+  EXPECT_EQ(batch(), std::nullopt);
+  EXPECT_GT(cluster.log.last_batch(), end);
 }
 
 }  // namespace

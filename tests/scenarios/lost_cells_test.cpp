@@ -134,6 +134,12 @@ class LostCells : public testing::TestWithParam<bool> {
     return *world_.Run(FindLosses(testbed_.client, action));
   }
 
+  void ExpectLossOnlyInHistory() {
+    const std::vector<Loss> left = Losses();
+    EXPECT_EQ(left.size(), GetParam() ? 1U : 0U);
+    EXPECT_THAT(left, testing::Each(testing::Field(&Loss::cause, Loss::Cause::kInHistory)));
+  }
+
   // For lost cells that have been written again. A moment still lacks them, until it ends.
   void EndLossInHistory() {
     if (!GetParam()) return;
@@ -199,6 +205,33 @@ TEST_P(LostCells, WriteBackPassesALostBaseAndRestoringItLaterMendsTheChunk) {
   EXPECT_THAT(Problems(), Not(Contains(HasSubstr(named_))));
   EXPECT_THAT(Problems(), Not(Contains("not safe")));
   EXPECT_FALSE(testbed_.witness.Verdict().has_value());
+}
+
+TEST_P(LostCells, ABaseIsKeptWhateverTheListingsLackAndGoesOnceItsChunkIsMended) {
+  SimArchive& archive = scenario_.cluster.archive;
+  const auto [name, bytes] = LoseBase();
+  archive.objects[name] = bytes;
+  archive.failing.insert(name);
+  EmptyCaches();
+  ASSERT_TRUE(Write(kTopRow).ok());
+  Flush();
+  const auto collect = [&] {
+    ASSERT_TRUE(Write(other_chunk_).ok());
+    if (GetParam()) scenario_.EndHistory();
+    Flush();
+    world_.RunFor(1min);
+  };
+  for (const auto& [other, contents] : archive.objects) {
+    if (other.starts_with("shards/") && contents.empty()) archive.unseen.insert(other);
+  }
+  collect();
+  archive.unseen.clear();
+  archive.failing.clear();
+  world_.RunFor(1min);
+  EXPECT_EQ(ReadCold(scenario_.one_chunk).message(), "");
+  collect();
+  EXPECT_FALSE(archive.objects.contains(name));
+  EXPECT_EQ(ReadCold(scenario_.one_chunk).message(), "");
 }
 
 TEST_P(LostCells, ALostBaseIsListedThoughAllNodesCrashAsItsRemnantIsArchived) {
@@ -334,9 +367,15 @@ TEST_P(LostCells, ALostPieceThatWasWrittenOverIsMissedOnlyWhileASnapshotLacksIt)
   EXPECT_EQ(Losses().size(), 1U);
   ASSERT_TRUE(world_.Run(ReleaseSnapshot(testbed_.client, taken)).ok());
   Flush();
-  EXPECT_THAT(Losses(), IsEmpty());
+  ExpectLossOnlyInHistory();
+  world_.RunFor(10s);
+  EXPECT_THAT(Problems(), Not(Contains("not safe")));
   SimArchive backup(world_);
-  EXPECT_EQ(world_.Run(BackUp(testbed_.client, backup)).status().message(), "");
+  const Result<Backup> made = world_.Run(BackUp(testbed_.client, backup));
+  ASSERT_EQ(made.status().message(), "");
+  EXPECT_EQ(ToString(*made).find("history of 'ocean'") != std::string::npos, GetParam());
+  if (GetParam()) scenario_.EndHistory();
+  EXPECT_THAT(Losses(), IsEmpty());
 }
 
 TEST_P(LostCells, ALostPieceThatWasWrittenOverInPartIsStillMissed) {
@@ -418,7 +457,7 @@ TEST_P(LostCells, AcceptingALossLetsAFlushEndAndTheCellsStayLostUntilTheyAreWrit
   EXPECT_EQ(ReadCold(scenario_.one_chunk).code(), Code::kDataLoss);
   ASSERT_TRUE(Write(kTopRow).ok());
   Flush();
-  EXPECT_THAT(Losses(), IsEmpty());
+  ExpectLossOnlyInHistory();
   EXPECT_EQ(scenario_.Finish(), "");
 }
 

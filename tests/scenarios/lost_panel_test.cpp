@@ -12,9 +12,31 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
-class WholePanel : public testing::Test, protected Court {
+// The reader hears no spare, so the others are its whole panel.
+class WholePanel : public testing::TestWithParam<int>, protected Court {
  protected:
-  WholePanel() : Court(Scenario::Nodes(7), "", 1, /*sits=*/false) {}
+  WholePanel() : Court(Options(), "", 1, /*sits=*/false, GetParam()) {
+    wall_clock_lead = {};
+    DeafenTo(spares);
+  }
+
+  static NodeOptions Options() {
+    NodeOptions options = Scenario::Nodes(7 + 2 * GetParam());
+    options.beside_etcd = GetParam() > 0;  // So that no node is preferred for a seat.
+    options.hardware = "original";
+    options.wall_clock_lead = [] { return wall_clock_lead; };
+    return options;
+  }
+
+  // Of their whole disks, at their addresses. The reader's datagrams still go to the originals.
+  void BootClonesOf(const std::vector<Machine*>& originals) {
+    for (Machine* clone : originals) {
+      world.network().Reassign(clone->address);
+      world.network().Reset(clone->host);
+      clone->process = &scenario.cluster.StartProcess(clone->host);
+      scenario.cluster.Reboot(*clone, 3s);
+    }
+  }
 
   void Clone(const Machine& original) {
     scenario.cluster.node_options().id = NodeId(original.index + 1);
@@ -24,9 +46,12 @@ class WholePanel : public testing::Test, protected Court {
     clone.disk.Restore(original.disk.Copy());
     world.RunFor(2ms);
   }
-};
 
-TEST_F(WholePanel, WithAllOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWord) {
+  static inline Duration wall_clock_lead;
+};
+INSTANTIATE_TEST_SUITE_P(, WholePanel, EachPanel());
+
+TEST_P(WholePanel, WithAllOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWord) {
   const Box box = ChunkAwayFrom(others);
   world.Run(scenario.testbed.Flush());
   EXPECT_THAT(DeclareDead(others[0]).message(), HasSubstr("is not dead"));
@@ -50,11 +75,11 @@ TEST_F(WholePanel, WithAllOfThemGoneOnlyDisturbingChangesWaitUntilTheOperatorsWo
   for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
   EXPECT_EQ(scenario.Await(overwrite).message(), "");
   world.RunFor(1s);
-  EXPECT_EQ(scenario.Notaries().size(), 3);
+  EXPECT_EQ(scenario.Notaries().size(), seats());
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(WholePanel, TheReturnOfOneEndsThatWait) {
+TEST_P(WholePanel, TheReturnOfOneEndsThatWait) {
   const Box box = ChunkAwayFrom(others);
   scenario.cluster.PowerOff(*others[0], 1h);
   scenario.cluster.PowerOff(*others[1], 1h);
@@ -63,7 +88,7 @@ TEST_F(WholePanel, TheReturnOfOneEndsThatWait) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(WholePanel, SoDoesTheRebootOfTwo) {
+TEST_P(WholePanel, SoDoesTheRebootOfTwo) {
   const Box box = ChunkAwayFrom(others);
   scenario.cluster.PowerOff(*others[0], 1h);
   scenario.cluster.Reboot(*others[1], 5s);
@@ -85,8 +110,19 @@ TEST(PanelOfTwo, NeedsNoOperatorIfOneOfThemDoesNotReturnFromAPowerCut) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+// A notary of 0.7.0 knew nothing of its hardware.
+TEST(PanelOfThree, NeedsNoOperatorIfTwoReturnFromAPowerCutWithTheNextRelease) {
+  Scenario scenario(Scenario::Nodes(3));
+  User& user = scenario.AddUser("user");
+  scenario.world.RunFor(5s);
+  scenario.cluster.node_options().hardware = "known";
+  for (Machine& machine : scenario.cluster.machines)
+    scenario.cluster.Reboot(machine, machine.index == 2 ? Duration(1h) : 1s);
+  EXPECT_EQ(scenario.Await(scenario.Write(user, scenario.whole_step)).message(), "");
+}
+
 // No note gets through.
-TEST_F(WholePanel, AWriteThatOneReaderHasSeenIsSeenByTheNext) {
+TEST_P(WholePanel, AWriteThatOneReaderHasSeenIsSeenByTheNext) {
   const Box box = ChunkOf(committer);
   User& first = scenario.AddUser("first");
   scenario.Hold(IsNote);
@@ -104,7 +140,7 @@ TEST_F(WholePanel, AWriteThatOneReaderHasSeenIsSeenByTheNext) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(WholePanel, AReplacementElsewhereDoesNotProveThatAPausedOneHasEnded) {
+TEST_P(WholePanel, AReplacementElsewhereDoesNotProveThatAPausedOneHasEnded) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   world.Run(scenario.testbed.Flush());
@@ -123,7 +159,7 @@ TEST_F(WholePanel, AReplacementElsewhereDoesNotProveThatAPausedOneHasEnded) {
   EXPECT_FALSE(write.ready()) << "so those cells were old";
 }
 
-TEST_F(WholePanel, ThoseThatAreCutOffFallSilentBeforeAnOperatorTakesThemForDead) {
+TEST_P(WholePanel, ThoseThatAreCutOffFallSilentBeforeAnOperatorTakesThemForDead) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -135,7 +171,7 @@ TEST_F(WholePanel, ThoseThatAreCutOffFallSilentBeforeAnOperatorTakesThemForDead)
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(WholePanel, AFalseWordOfAnOperatorJustAfterACutMisleadsNobody) {
+TEST_P(WholePanel, AFalseWordOfAnOperatorJustAfterACutMisleadsNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -147,8 +183,41 @@ TEST_F(WholePanel, AFalseWordOfAnOperatorJustAfterACutMisleadsNobody) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
+TEST_P(WholePanel, SeatsWithALongerTimeoutThanTheCommittersFadeAsSoon) {
+  NodeOptions& options = scenario.cluster.node_options();
+  const NodeOptions usual = options;
+  const auto restart = [&](const std::vector<Machine*>& nodes) {
+    for (Machine* node : nodes) {
+      scenario.cluster.Kill(*node, 1ms);
+      world.RunFor(30s);
+    }
+  };
+  std::vector<Machine*> patient;
+  for (Machine& node : scenario.cluster.machines) {
+    if (&node != committer && std::ranges::count(WithSpares(others), &node) == 0)
+      patient.push_back(&node);
+  }
+  options.failure_timeout = 60s;
+  options.beside_etcd = !usual.beside_etcd;  // So they get the seats that fall vacant.
+  restart(patient);
+  options = usual;
+  restart(WithSpares(others));
+  ASSERT_EQ(scenario.Notaries(), patient);
+  others.assign(patient.begin(), patient.begin() + 3);
+  DeafenTo({patient.begin() + 3, patient.end()});
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  reader->process.Freeze();
+  Maroon(others);
+  world.RunFor(2s);
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  Write(box);
+  reader->process.Resume();
+  EXPECT_FALSE(IsThere());
+}
+
 // The clocks of two originals stand still meanwhile, and the third hears only the reader.
-TEST_F(WholePanel, AFalseWordOfACloneMisleadsNobody) {
+TEST_P(WholePanel, AFalseWordOfACloneMisleadsNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   const std::vector<Process*> paused{&reader->process, others[0]->process, others[1]->process};
@@ -160,7 +229,7 @@ TEST_F(WholePanel, AFalseWordOfACloneMisleadsNobody) {
   EXPECT_FALSE(IsThere());
 }
 
-TEST_F(WholePanel, ClonesOfMostOfItsSeatsAreNotEnough) {
+TEST_P(WholePanel, ClonesOfMostOfItsSeatsAreNotEnough) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -175,7 +244,7 @@ TEST_F(WholePanel, ClonesOfMostOfItsSeatsAreNotEnough) {
   EXPECT_FALSE(write.ready()) << "so those cells were old";
 }
 
-TEST_F(WholePanel, WordsAboutMostOfItsSeatsAreNotEnough) {
+TEST_P(WholePanel, WordsAboutMostOfItsSeatsAreNotEnough) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -192,7 +261,7 @@ TEST_F(WholePanel, WordsAboutMostOfItsSeatsAreNotEnough) {
 }
 
 // This is a known issue, so its last check is expected to fail.
-TEST_F(WholePanel, FalseWordsAboutAllWhoseClocksStandStillMisleadNobody) {
+TEST_P(WholePanel, FalseWordsAboutAllWhoseClocksStandStillMisleadNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -207,19 +276,14 @@ TEST_F(WholePanel, FalseWordsAboutAllWhoseClocksStandStillMisleadNobody) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
-// So is this. The reader's datagrams still go to the originals.
-TEST_F(WholePanel, ClonesOfWholeDisksAtTheAddressesOfMostMisleadNobody) {
+// So is this. The clones have the hardware's addresses and UUID too.
+TEST_P(WholePanel, ClonesOfWholeDisksAtTheAddressesOfMostMisleadNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   const std::vector<Process*> originals{others[0]->process, others[1]->process, others[2]->process};
   reader->process.Freeze();
   for (Process* each : originals) each->Freeze();
-  for (Machine* clone : {others[0], others[1]}) {
-    world.network().Reassign(clone->address);
-    world.network().Reset(clone->host);
-    clone->process = &scenario.cluster.StartProcess(clone->host);
-    scenario.cluster.Reboot(*clone, 3s);
-  }
+  BootClonesOf({others[0], others[1]});
   Write(box);
   Maroon(others);
   reader->process.Resume();
@@ -229,7 +293,47 @@ TEST_F(WholePanel, ClonesOfWholeDisksAtTheAddressesOfMostMisleadNobody) {
   for (Process* each : originals) each->Kill();
 }
 
-TEST_F(WholePanel, ThoseThatWereTakenForDeadComeBackAndMisleadNobody) {
+TEST_P(WholePanel, ClonesOfWholeDisksOnOtherHardwareAreNotEnough) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  const std::vector<Process*> originals{others[0]->process, others[1]->process, others[2]->process};
+  reader->process.Freeze();
+  for (Process* each : originals) each->Freeze();
+  scenario.cluster.node_options().hardware = "another";
+  BootClonesOf({others[0], others[1]});
+  const Future<Status> write = scenario.Write(writer, box);
+  world.RunFor(15s);
+  Maroon(others);
+  reader->process.Resume();
+  for (Process* each : originals) each->Resume();
+  EXPECT_TRUE(IsThere());
+  EXPECT_FALSE(write.ready()) << "so those cells were old";
+  for (Process* each : originals) each->Kill();
+}
+
+TEST_P(WholePanel, FalseWordsAboutAllWhoseWallClocksRunOnMisleadNobody) {
+  const Box box = ChunkAwayFrom(others);
+  Fetch(box);
+  reader->process.Freeze();
+  for (Machine* notary : others) notary->process->Freeze();
+  Maroon(others);
+  world.RunFor(6s);
+  for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
+  wall_clock_lead += 6s + Write(box);
+  reader->process.Resume();
+  for (Machine* notary : others) notary->process->Resume();
+  EXPECT_FALSE(IsThere());
+}
+
+TEST_P(WholePanel, AWallClockThatIsSetSilencesItOnlyForAMoment) {
+  wall_clock_lead += 1h;
+  world.RunFor(500ms);
+  Fetch(chunk);
+  EXPECT_TRUE(IsThere());
+  EXPECT_EQ(Finish(), "");
+}
+
+TEST_P(WholePanel, ThoseThatWereTakenForDeadComeBackAndMisleadNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   reader->process.Freeze();
@@ -244,7 +348,7 @@ TEST_F(WholePanel, ThoseThatWereTakenForDeadComeBackAndMisleadNobody) {
 }
 
 // Its seats have all been replaced, and miss the overwrite. None hears of the log.
-TEST_F(WholePanel, AnOldPanelKnowsThatItWasReplaced) {
+TEST_P(WholePanel, AnOldPanelKnowsThatItWasReplaced) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   Lag(others);
@@ -317,7 +421,7 @@ TEST_F(PanelOfLevel5, WordsCountOnlyOnceItHasFaded) {
   world.RunFor(2s);
   for (const Machine* notary : others) EXPECT_EQ(DeclareDead(notary).message(), "");
   Write(box);
-  EXPECT_GT(world.now() - cut_at, NotaryFadesAfter(OldNodes()));
+  EXPECT_GT(world.now() - cut_at, kNotaryFadesAfter);
 }
 
 // No note gets through, and the second reader does not hear the committer's own notary.

@@ -15,9 +15,13 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-class Notaries : public testing::Test, protected Court {};
+class Notaries : public testing::TestWithParam<int>, protected Court {
+ protected:
+  Notaries() : Court(Scenario::Nodes(7 + GetParam()), "", 1, /*sits=*/true, GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(, Notaries, EachPanel());
 
-TEST_F(Notaries, WithDatagramsBlockedReadsTakeBarriersAndStatusSaysSo) {
+TEST_P(Notaries, WithDatagramsBlockedReadsTakeBarriersAndStatusSaysSo) {
   scenario.KeepNoHistory();
   LongestRead(scenario.whole_step, 50ms);
   world.datagrams().loss_chance = 1;
@@ -41,7 +45,7 @@ TEST_F(Notaries, WithDatagramsBlockedReadsTakeBarriersAndStatusSaysSo) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, LostDatagramsFailNoRead) {
+TEST_P(Notaries, LostDatagramsFailNoRead) {
   for (const double loss : {0.05, 0.3, 0.6, 0.9}) {
     world.datagrams().loss_chance = loss;
     for (int i = 0; i < 50; ++i) {
@@ -54,7 +58,7 @@ TEST_F(Notaries, LostDatagramsFailNoRead) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, OneThatIsSlowHoldsUpNeitherReadsNorOverwrites) {
+TEST_P(Notaries, OneThatIsSlowHoldsUpNeitherReadsNorOverwrites) {
   const Box box = ChunkAwayFrom({others[0]});
   LongestRead(box, 50ms);
   world.network().host_links[others[0]->host].latency = 50ms;
@@ -66,13 +70,13 @@ TEST_F(Notaries, OneThatIsSlowHoldsUpNeitherReadsNorOverwrites) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, ThoseThatDieOneByOneAreReplaced) {
+TEST_P(Notaries, ThoseThatDieOneByOneAreReplaced) {
   for (Machine* victim : {others[0], others[1], committer}) {
     const Box box = ChunkAwayFrom({victim});
     Fetch(box);
     scenario.cluster.PowerOff(*victim, 1h);
     world.RunFor(4s);
-    EXPECT_EQ(scenario.Notaries().size(), 3);
+    EXPECT_EQ(scenario.Notaries().size(), seats());
     EXPECT_LT(Write(box), 1s);
     EXPECT_EQ(scenario.Await(StartNext()).message(), "");
     Open(ReadAhead::Kind::kDeclared);  // One whose cells have changed takes a rest.
@@ -82,17 +86,17 @@ TEST_F(Notaries, ThoseThatDieOneByOneAreReplaced) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, TwoThatDieTogetherNeedNoOperator) {
+TEST_P(Notaries, TwoThatDieTogetherNeedNoOperator) {
   const Box box = ChunkAwayFrom(others);
   world.Run(scenario.testbed.Flush());
   for (Machine* notary : others) scenario.cluster.PowerOff(*notary, 1h);
   EXPECT_LT(Write(box), 3s);
   world.RunFor(4s);
-  EXPECT_EQ(scenario.Notaries().size(), 3);
+  EXPECT_EQ(scenario.Notaries().size(), seats());
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, TwoWhoseClocksStoodStillMisleadNobodyThoughTakenForDead) {
+TEST_P(Notaries, TwoWhoseClocksStoodStillMisleadNobodyThoughTakenForDead) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   const std::vector<Process*> paused{&reader->process, others[0]->process, others[1]->process};
@@ -106,20 +110,21 @@ TEST_F(Notaries, TwoWhoseClocksStoodStillMisleadNobodyThoughTakenForDead) {
   EXPECT_FALSE(IsThere());
 }
 
-TEST_F(Notaries, OneThatNobodyHearsLosesItsSeat) {
-  world.datagrams().detain = [host = others[0]->host](const Process& from, const Process& /*to*/) {
-    return from.host() == host ? Duration::max() : Duration{};
+TEST_P(Notaries, OneThatNobodyHearsLosesItsSeat) {
+  world.datagrams().detain = [this](const Process& from, const Process& /*to*/) {
+    const bool lost = std::ranges::count(WithSpares({others[0]}), from.host(), &Machine::host) > 0;
+    return lost ? Duration::max() : Duration{};
   };
   LongestRead(scenario.whole_step, 5s);
   EXPECT_THAT(scenario.Notaries(),
-              testing::AllOf(testing::SizeIs(3), testing::Not(Contains(others[0]))));
+              testing::AllOf(testing::SizeIs(seats()), testing::Not(Contains(others[0]))));
   Fetch(chunk);
   EXPECT_TRUE(IsThere());
   EXPECT_EQ(Finish(), "");
 }
 
 // This is a known issue, so one check is expected to fail.
-TEST_F(Notaries, OneThatOnlyClientsDoNotHearLosesItsSeat) {
+TEST_P(Notaries, OneThatOnlyClientsDoNotHearLosesItsSeat) {
   Silence(others[0]);
   EXPECT_LT(LongestRead(chunk, 10s), 25ms);
   Fetch(chunk);
@@ -127,14 +132,14 @@ TEST_F(Notaries, OneThatOnlyClientsDoNotHearLosesItsSeat) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, ARebootOfAllNeedsNoOperator) {
+TEST_P(Notaries, ARebootOfAllNeedsNoOperator) {
   Fetch(chunk);
   for (Machine& machine : scenario.cluster.machines) scenario.cluster.Reboot(machine, 10ms);
   EXPECT_LT(Write(chunk), 9s);
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(Notaries, NorDoesOneFromWhichOneOfThemDoesNotReturn) {
+TEST_P(Notaries, NorDoesOneFromWhichOneOfThemDoesNotReturn) {
   const Box box = ChunkAwayFrom(others);
   world.Run(scenario.testbed.Flush());
   for (Machine& machine : scenario.cluster.machines)
@@ -143,7 +148,7 @@ TEST_F(Notaries, NorDoesOneFromWhichOneOfThemDoesNotReturn) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, NorDoesOneAfterWhichTwoOfThemSoonDie) {
+TEST_P(Notaries, NorDoesOneAfterWhichTwoOfThemSoonDie) {
   const Box box = ChunkAwayFrom(others);
   world.Run(scenario.testbed.Flush());
   for (Machine& machine : scenario.cluster.machines) scenario.cluster.Reboot(machine, 10ms);
@@ -153,7 +158,7 @@ TEST_F(Notaries, NorDoesOneAfterWhichTwoOfThemSoonDie) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, TwoThatStopInGoodOrderLeaveNothingToWaitFor) {
+TEST_P(Notaries, TwoThatStopInGoodOrderLeaveNothingToWaitFor) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   for (Machine* notary : others) {
@@ -166,7 +171,7 @@ TEST_F(Notaries, TwoThatStopInGoodOrderLeaveNothingToWaitFor) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(Notaries, OneThatMissedTheNoteMisleadsNobody) {
+TEST_P(Notaries, OneThatMissedTheNoteMisleadsNobody) {
   const Box box = ChunkAwayFrom(others);
   Fetch(box);
   Maroon({others[0]});
@@ -177,13 +182,13 @@ TEST_F(Notaries, OneThatMissedTheNoteMisleadsNobody) {
   EXPECT_FALSE(IsThere());
 }
 
-TEST_F(Notaries, AnswersToAnEarlierQuestionDoNotCount) {
+TEST_P(Notaries, AnswersToAnEarlierQuestionDoNotCount) {
   Fetch(chunk);
   Fetch(chunk);
   const Duration late_at = world.now() + 50ms;
-  int answers = 0;
+  std::size_t answers = 0;
   world.datagrams().detain = [&](const Process& /*from*/, const Process& to) {
-    return to.host() == "reader" && ++answers <= 3 ? late_at - world.now() : Duration{};
+    return to.host() == "reader" && ++answers <= seats() ? late_at - world.now() : Duration{};
   };
   EXPECT_TRUE(IsThere());
   Write(chunk);
@@ -193,7 +198,7 @@ TEST_F(Notaries, AnswersToAnEarlierQuestionDoNotCount) {
   EXPECT_FALSE(IsThere());
 }
 
-TEST_F(Notaries, AWriteOutdatesOnlyTheChunksInLineWithIt) {
+TEST_P(Notaries, AWriteOutdatesOnlyTheChunksInLineWithIt) {
   Fetch({{0, 1}, {0, 10}, {2, 4}});
   Write({{0, 2}, {0, 10}, {4, 16}});
   EXPECT_TRUE(IsThere());
@@ -223,8 +228,8 @@ bool WaitsForMemberThatLags(Court& court) {
 // The reader must then ask for that step when it wants it.
 TEST(LaggingMember, IsWaitedForUnlessItsChunksOwnerHasJustRestarted) {
   std::set<bool> cases;
-  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
-    Court court(Scenario::Nodes(7), "", seed);
+  for (std::uint64_t seed = 1; seed <= 36; ++seed) {
+    Court court(Scenario::Nodes(7), "", seed, /*sits=*/true, seed <= 24 ? 0 : 2);
     const bool restarted = court.scenario.Keepers(4, 0).front()->runs > 1;
     EXPECT_EQ(WaitsForMemberThatLags(court), !restarted) << "seed " << seed;
     EXPECT_EQ(court.Finish(), "");
@@ -233,7 +238,7 @@ TEST(LaggingMember, IsWaitedForUnlessItsChunksOwnerHasJustRestarted) {
   EXPECT_TRUE(cases.contains(false));
 }
 
-TEST_F(Notaries, HeldCellsAreAsOldAsTheirOldestPart) {
+TEST_P(Notaries, HeldCellsAreAsOldAsTheirOldestPart) {
   const Box box = ChunkOf(others[0]);
   Fetch(scenario.whole_step);
   EXPECT_TRUE(IsThere());
@@ -244,7 +249,7 @@ TEST_F(Notaries, HeldCellsAreAsOldAsTheirOldestPart) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(Notaries, HeldCellsAreAsOldAsTheirOldestPartWheneverItsNodeBeginsToLag) {
+TEST_P(Notaries, HeldCellsAreAsOldAsTheirOldestPartWheneverItsNodeBeginsToLag) {
   for (int round = 0; round < 12; ++round) {
     Machine* lagging = others[round % 2];
     const Box box = ChunkOf(lagging);
@@ -264,7 +269,7 @@ TEST_F(Notaries, HeldCellsAreAsOldAsTheirOldestPartWheneverItsNodeBeginsToLag) {
 }
 
 // The node that lags is right about its own step, but its version is older than the other's write.
-TEST_F(Notaries, AReadOfSeveralStepsIsNotTakenBackToTheVersionOfANodeThatLags) {
+TEST_P(Notaries, AReadOfSeveralStepsIsNotTakenBackToTheVersionOfANodeThatLags) {
   ArraySpec spec = Scenario::Tiles();
   spec.name = "by-time";
   spec.shape = {7, 2, 2};
@@ -284,7 +289,7 @@ TEST_F(Notaries, AReadOfSeveralStepsIsNotTakenBackToTheVersionOfANodeThatLags) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, TheyDoNotSpeakForAStepThatIsBeingWritten) {
+TEST_P(Notaries, TheyDoNotSpeakForAStepThatIsBeingWritten) {
   Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
   scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
   const Box box{{2, 3}, {0, 1}, {0, 1}};
@@ -300,7 +305,7 @@ TEST_F(Notaries, TheyDoNotSpeakForAStepThatIsBeingWritten) {
   EXPECT_EQ(scenario.Total("notes"), notes);
 }
 
-TEST_F(Notaries, AMemberThatLagsTakesABarrierForAStepThatIsBeingWritten) {
+TEST_P(Notaries, AMemberThatLagsTakesABarrierForAStepThatIsBeingWritten) {
   Edit(edit::Resize{scenario.array.id, {3, 10, 16}});
   scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
   Box box = ChunkAwayFrom({committer});
@@ -321,7 +326,7 @@ TEST_F(Notaries, AMemberThatLagsTakesABarrierForAStepThatIsBeingWritten) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, ARestartOfAllForgetsNoOverwrite) {
+TEST_P(Notaries, ARestartOfAllForgetsNoOverwrite) {
   Fetch(chunk);
   reader->process.Freeze();
   Write(chunk);
@@ -338,7 +343,7 @@ TEST_F(Notaries, ARestartOfAllForgetsNoOverwrite) {
 }
 
 // No new panel can be seated meanwhile.
-TEST_F(Notaries, OneThatHasRestartedDoesNotAnswerForItsPast) {
+TEST_P(Notaries, OneThatHasRestartedDoesNotAnswerForItsPast) {
   Fetch(chunk);
   reader->process.Freeze();
   Write(chunk);
@@ -350,7 +355,7 @@ TEST_F(Notaries, OneThatHasRestartedDoesNotAnswerForItsPast) {
 }
 
 // The new one has no marks at all until its nodes have passed another barrier.
-TEST_F(Notaries, ANewPanelDoesNotSpeakForCellsFromBeforeIt) {
+TEST_P(Notaries, ANewPanelDoesNotSpeakForCellsFromBeforeIt) {
   Fetch(chunk);
   const std::shared_ptr<ReadAhead> old = ahead;
   reader->process.Freeze();
@@ -372,7 +377,7 @@ TEST_F(Notaries, ANewPanelDoesNotSpeakForCellsFromBeforeIt) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(Notaries, ANoteWhoseBatchNeverLandsCostsBarriersOnlyUntilTheNextRecord) {
+TEST_P(Notaries, ANoteWhoseBatchNeverLandsCostsBarriersOnlyUntilTheNextRecord) {
   const Box box = ChunkAwayFrom({committer});
   world.network().Cut(committer->host, SimLogStore::kHost);
   scenario.Write(writer, box);
@@ -388,7 +393,7 @@ TEST_F(Notaries, ANoteWhoseBatchNeverLandsCostsBarriersOnlyUntilTheNextRecord) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, AWindowThatMovesTakesOnlyTheStepsThatItDrops) {
+TEST_P(Notaries, AWindowThatMovesTakesOnlyTheStepsThatItDrops) {
   const std::uint64_t array = scenario.array.id;
   Box box = ChunkOf(others[0]);
   Edit(edit::Publish{array, 0, 2});
@@ -407,7 +412,7 @@ TEST_F(Notaries, AWindowThatMovesTakesOnlyTheStepsThatItDrops) {
   EXPECT_EQ(AskDirectly(others[0], box, false).message(), "");
 }
 
-TEST_F(Notaries, ASeriesFromASecondLayoutHasEveryOverwrite) {
+TEST_P(Notaries, ASeriesFromASecondLayoutHasEveryOverwrite) {
   const ArrayId array{scenario.array.id};
   const std::vector<std::int64_t> chunks{2, 10, 16};
   const Box series = scenario.array.Slab(0, 2);
@@ -434,7 +439,7 @@ TEST_F(Notaries, ASeriesFromASecondLayoutHasEveryOverwrite) {
   EXPECT_EQ(Finish(), "");
 }
 
-TEST_F(Notaries, HeldCellsOfASnapshotNeedNone) {
+TEST_P(Notaries, HeldCellsOfASnapshotNeedNone) {
   Witness& witness = scenario.testbed.witness;
   const TakenSnapshot snapshot = *world.Run(witness.Snapshot(admin, "kept"));
   scenario.testbed.lasting_snapshots.push_back(snapshot);
@@ -453,20 +458,20 @@ TEST_F(Notaries, HeldCellsOfASnapshotNeedNone) {
   EXPECT_EQ(ReadAndFinish(), "");
 }
 
-TEST_F(Notaries, NoneOfAnEarlierLifeSpeaksAfterARecovery) {
+TEST_P(Notaries, NoneOfAnEarlierLifeSpeaksAfterARecovery) {
   world.Run(scenario.testbed.Flush());
   Fetch(chunk);
   reader->process.Freeze();
   ASSERT_TRUE(world.Run(scenario.testbed.RecoverFromLossOfLog()));
   reader->process.Resume();
   EXPECT_FALSE(IsThere());
-  EXPECT_EQ(scenario.Notaries().size(), 3);
+  EXPECT_EQ(scenario.Notaries().size(), seats());
 }
 
 // The user holds cells, and their owner hears no more of the log.
-class NotariesOfAUser : public testing::Test, protected Court {
+class NotariesOfAUser : public testing::TestWithParam<int>, protected Court {
  protected:
-  NotariesOfAUser() : Court(WithUsers(5), "ada") {
+  NotariesOfAUser() : Court(WithUsers(5), "ada", 1, /*sits=*/true, GetParam()) {
     Fetch(box_);
     EXPECT_TRUE(IsThere());
     Fetch(box_);
@@ -482,13 +487,14 @@ class NotariesOfAUser : public testing::Test, protected Court {
 
   const Box box_ = ChunkOf(others[0]);
 };
+INSTANTIATE_TEST_SUITE_P(, NotariesOfAUser, EachPanel());
 
-TEST_F(NotariesOfAUser, ARevocationEndsGuessesToo) {
+TEST_P(NotariesOfAUser, ARevocationEndsGuessesToo) {
   ASSERT_TRUE(world.Run(RevokeUser(admin, "ada")).ok());
   ExpectNoCells();
 }
 
-TEST_F(NotariesOfAUser, SoDoesARenameOutOfTheUsersRights) {
+TEST_P(NotariesOfAUser, SoDoesARenameOutOfTheUsersRights) {
   Edit(edit::Rename{"ocean", "private"});
   ExpectNoCells();
 }
@@ -520,14 +526,15 @@ INSTANTIATE_TEST_SUITE_P(Notaries, UntouchedCells,
                          [](const auto& test) { return test.param.name; });
 
 TEST_P(UntouchedCells, AreReadWithinTenMilliseconds) {
-  for (const int nodes : {3, 5}) {
+  for (const auto& [nodes, spares] : {std::pair(3, 0), {5, 0}, {5, 2}}) {
     for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-      Court court(Scenario::Nodes(nodes), "", seed);
+      Court court(Scenario::Nodes(nodes), "", seed, /*sits=*/true, spares);
       Machine& victim = GetParam().of_committer ? *court.committer : *court.others[0];
       const Box box = court.ChunkAwayFrom({&victim});
       court.LongestRead(box, 50ms);
       GetParam().strike(court, victim);
-      EXPECT_LT(court.LongestRead(box, 4s), 10ms) << nodes << " nodes, seed " << seed;
+      EXPECT_LT(court.LongestRead(box, 4s), 10ms)
+          << nodes << " nodes, " << spares << " spares, seed " << seed;
       EXPECT_EQ(court.Finish(), "");
     }
   }

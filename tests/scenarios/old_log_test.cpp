@@ -351,6 +351,35 @@ TEST_P(OldLogAndPause, TheNodeThatWakesNeitherServesNorAppends) {
   EXPECT_EQ(cluster_.log.last_batch(), end);
 }
 
+TEST_P(OldLogAndPause, NorDoesOneWhoseTimeoutIsLongerThanItsPause) {
+  cluster_.node_options().failure_timeout = 60s;
+  cluster_.Kill(paused_, 1ms);
+  scenario_.world.RunFor(30s);
+  paused_.process->Pause();
+  for (Machine& machine : cluster_.machines) machine.dead = &machine != &paused_;
+  GoOnAndBack();
+  paused_.process->Resume();
+  EXPECT_EQ(scenario_.Await(scenario_.Read(user_, scenario_.whole_step)).code(),
+            Code::kUnavailable);
+  EXPECT_EQ(paused_.last_exit.code(), Code::kDataLoss);
+}
+
+TEST_P(OldLogAndPause, NorDoesOneWhoseWallClockAloneShowsItsPause) {
+  const auto lead = std::make_shared<Duration>();
+  cluster_.node_options().wall_clock_lead = [lead] { return *lead; };
+  cluster_.Kill(paused_, 1ms);
+  scenario_.world.RunFor(10s);
+  paused_.process->Freeze();
+  for (Machine& machine : cluster_.machines) machine.dead = &machine != &paused_;
+  GoOnAndBack();
+  const std::uint64_t end = cluster_.log.last_batch();
+  *lead += 15s;
+  paused_.process->Resume();
+  EXPECT_EQ(scenario_.Await(scenario_.Read(user_, scenario_.whole_step)).code(),
+            Code::kUnavailable);
+  EXPECT_EQ(cluster_.log.last_batch(), end);
+}
+
 TEST_P(OldLogAndPause, TheNodeThatWakesWithoutTheArchiveWaitsForIt) {
   paused_.process->Pause();
   for (Machine& machine : cluster_.machines) machine.dead = &machine != &paused_;

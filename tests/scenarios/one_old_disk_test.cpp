@@ -2,10 +2,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "client/catalog/admin.h"
+#include "client/catalog/users.h"
 #include "client/write/write.h"
 #include "node/node.h"
 #include "recovery/recovery.h"
-#include "scenarios/scenario.h"
+#include "scenarios/stage.h"
 #include "wire/methods.h"
 #include "wire/peer_methods.h"
 
@@ -212,6 +214,57 @@ TEST(UnwitnessedEdit, HoldsUpNoOtherGroup) {
   EXPECT_EQ(list("lessened", 0), Code::kOk);
 }
 
+// As for `UnwitnessedCommit`. The reader is a user.
+class UnwitnessedRefusal : public testing::Test, protected Stage {
+ protected:
+  UnwitnessedRefusal() : Stage(WithUsers(3), "ann") {
+    world.RunFor(5s);
+    scenario.cluster.archive.conditions.away = true;
+    const Machine& third = scenario.cluster.machines[(scenario.Committer().index + 1) % 3];
+    scenario.Hold([&](const Message& m) {
+      return m.Calls<BookmarkMethod>() && (m.to == third.host || m.from == third.host);
+    });
+  }
+
+  Code StageCells() {
+    pb::StageRequest request;
+    request.add_pieces()->set_array(scenario.array.id + 1);
+    return world.Run(admin.caller().Call<StageMethod>(address, request, kNever)).code();
+  }
+
+  Client& admin = scenario.testbed.client;
+  const std::string address = scenario.Committer().address;
+};
+
+// For all that the node knows, the commit has also deleted the array that the cells are staged for.
+TEST_F(UnwitnessedRefusal, OfAWriteDoesNotShowADeletion) {
+  const Transaction remove{.edits = {edit::Remove{scenario.array.spec.name}}};
+  ASSERT_EQ(world.Run(Commit(admin, remove)).code(), Code::kOutcomeUnknown);
+  EXPECT_EQ(StageCells(), Code::kUnavailable);
+  EXPECT_THAT(scenario.Await(scenario.Write(writer, chunk)).code(),
+              testing::AnyOf(Code::kUnavailable, Code::kOutcomeUnknown));
+  scenario.Release();
+  world.RunFor(15s);
+  EXPECT_EQ(StageCells(), Code::kNotFound);
+}
+
+TEST_F(UnwitnessedRefusal, DoesNotShowARevocationNorHoldUpOthers) {
+  const auto enter = [&] {
+    Caller caller(world.runtime(), {.token = "ann"});
+    return world.Run(caller.Call<DescribeMethod>(address, {}, kNever)).code();
+  };
+  ASSERT_EQ(world.Run(RevokeUser(admin, "ann")).code(), Code::kOutcomeUnknown);
+  EXPECT_EQ(scenario.Await(scenario.Read(*reader, chunk)).code(), Code::kUnavailable);
+  EXPECT_EQ(enter(), Code::kUnavailable);
+  EXPECT_EQ(world.Run(admin.caller().Call<UsersMethod>(address, {}, kNever)).code(),
+            Code::kUnavailable);
+  EXPECT_EQ(scenario.Await(scenario.Read(writer, scenario.whole_step)).message(), "");
+  EXPECT_EQ(world.Run(admin.caller().Call<DescribeMethod>(address, {}, kNever)).code(), Code::kOk);
+  scenario.Release();
+  world.RunFor(15s);
+  EXPECT_EQ(enter(), Code::kPermissionDenied);
+}
+
 TEST(UnwitnessedWrite, HoldsUpOnlyTheReadsOfItsChunks) {
   Scenario scenario(Scenario::Nodes(3));
   User& user = scenario.AddUser("user");
@@ -254,7 +307,8 @@ TEST(UnwitnessedWrite, StarvesNoReaderWhilePulsesAreSlow) {
 // A site's own etcd elects a leader from an old disk and a member that lagged, and asks nobody.
 class OldDiskOfASite : public testing::Test {
  protected:
-  explicit OldDiskOfASite(int machines = 4) : scenario_(Scenario::Nodes(machines)) {
+  explicit OldDiskOfASite(int machines = 4) : OldDiskOfASite(Scenario::Nodes(machines)) {}
+  explicit OldDiskOfASite(const NodeOptions& options) : scenario_(options) {
     scenario_.world.RunFor(5s);
   }
 
@@ -361,7 +415,7 @@ TEST_F(OldDiskOfASite, KeepsANewClusterFromBeingFounded) {
 // A cluster that an earlier release founded on such an etcd.
 class EtcdOfASite : public OldDiskOfASite {
  protected:
-  EtcdOfASite() {
+  explicit EtcdOfASite(const NodeOptions& options = Scenario::Nodes(4)) : OldDiskOfASite(options) {
     cluster_.log.is_run_by_upwell = false;
     for (Machine& machine : cluster_.machines) {
       cluster_.Kill(machine, 1ms);
@@ -399,6 +453,29 @@ TEST_F(EtcdOfASite, LosesNoAcknowledgedWriteToAnOldDisk) {
   User& reader = scenario_.AddUser("reader");
   EXPECT_EQ(scenario_.Await(scenario_.Read(reader, scenario_.whole_step)).message(), "");
   EXPECT_EQ(scenario_.testbed.witness.Verdict().value_or(Violation{}).detail, "");
+}
+
+// One node that is not the committer has been upgraded from 0.6.0.
+class EtcdOfASiteAmidAnUpgrade : public EtcdOfASite {
+ protected:
+  static NodeOptions OldNodes() {
+    NodeOptions options = Scenario::Nodes(4);
+    options.release.level = Level::kRelease06;
+    return options;
+  }
+  EtcdOfASiteAmidAnUpgrade() : EtcdOfASite(OldNodes()) {
+    cluster_.node_options().release = {};
+    cluster_.Kill(Other(), 1ms);
+    scenario_.world.RunFor(5s);
+    scenario_.AwaitWhole();
+  }
+};
+
+TEST_F(EtcdOfASiteAmidAnUpgrade, LosesNoAcknowledgedWriteToAnOldDisk) {
+  const SimLogStore::Contents old = LogAfterAPulse();
+  ASSERT_EQ(Create().message(), "");
+  GoBackAndRecover(old);
+  EXPECT_EQ(LookUpAt(cluster_.machines[0]), Code::kOk);
 }
 
 TEST_F(EtcdOfASite, ShowsNoCommitThatAnOldDiskCouldUndo) {
@@ -667,6 +744,43 @@ TEST_F(RegroupedMachines, TwoThatWereThreeDoNotMakeDoWithTwoBookmarksYet) {
   LoseArchive();
   Move(cluster_.machines[1], "m2");
   ExpectCommitsToWaitForTheArchive();
+}
+
+// The first machine goes back to before the second joined, and then starts without it.
+TEST_F(RegroupedMachines, OneThatHasJustGainedASecondLosesNoWriteToItsOldDisk) {
+  for (Machine& machine : cluster_.machines) Move(machine, "m0");
+  LoseArchive();
+  scenario_.world.RunFor(3s);
+  const SimLogStore::Contents old = cluster_.log.Copy();
+  std::vector<SimDisk::Contents> disks;
+  for (const Machine& machine : cluster_.machines) disks.push_back(machine.disk.Copy());
+  Move(cluster_.AddMachine(), "m1");
+  const bool is_acknowledged = Create().ok();
+
+  for (Machine& machine : cluster_.machines) Stop(machine);
+  scenario_.world.RunFor(3s);
+  cluster_.log.Restore(old);
+  for (std::size_t i = 0; i < disks.size(); ++i) {
+    cluster_.machines[i].disk.Restore(disks[i]);
+    cluster_.machines[i].dead = false;
+  }
+  cluster_.archive.conditions.away = false;
+  cluster_.StartAll();
+  scenario_.world.RunFor(10s);
+  EXPECT_FALSE(is_acknowledged && LookUpAt(cluster_.machines[0]) == Code::kNotFound);
+}
+
+TEST_F(RegroupedMachines, OneThatHasGainedASecondNeedsOnlyOnePulse) {
+  for (Machine& machine : cluster_.machines) Move(machine, "m0");
+  LoseArchive();
+  Move(cluster_.AddMachine(), "m1");
+  const auto state = [&] {
+    return scenario_.world.Run(GetStatus(scenario_.testbed.client))->nodes.back().state;
+  };
+  scenario_.world.RunFor(10s);
+  EXPECT_EQ(state(), "joining");
+  ExpectCommitsToWaitForTheArchive();
+  EXPECT_EQ(state(), "up");
 }
 
 TEST_F(RegroupedMachines, ASuccessorDoesNotStandForADrainedMachineYet) {

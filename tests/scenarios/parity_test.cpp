@@ -311,6 +311,31 @@ TEST(Parity, AnObjectThatFailsAsInAnOutageIsStoredAgain) {
   EXPECT_EQ(c.Total("repaired_parity"), 1);
 }
 
+TEST(Parity, APackThatIsListedButNotFoundIsReadThroughAndStoredAgain) {
+  ArchivedOnce c;
+  c.EvictAll();
+  c.archive.hollow.insert(c.FirstPack());
+  EXPECT_EQ(c.ReadAll(), "");
+  c.world.RunFor(10s);
+  EXPECT_EQ(c.Total("repaired_packs"), 1);
+}
+
+TEST(Parity, OfABackupStaysWhileItAndOneOfItsPacksAreNotFound) {
+  ArchivedOnce c;
+  SimArchive backup(c.world);
+  ASSERT_TRUE(c.world.Run(BackUp(c.client, backup)).ok());
+  const auto before = ObjectsWithBytes(backup);
+  for (const std::string& name : before) {
+    if (const std::optional<SetName> set = ParseParityName({}, name))
+      backup.hollow.insert({name, ObjectName({}, {set->revision, set->nonces.front()})});
+  }
+  ASSERT_TRUE(c.scenario.Await(c.scenario.Write(c.user, c.scenario.array.Slab(0, 2))).ok());
+  c.scenario.EndHistory();
+  c.world.Run(c.scenario.testbed.Flush());
+  EXPECT_EQ(c.world.Run(BackUp(c.client, backup)).status().message(), "");
+  for (const std::string& name : before) EXPECT_TRUE(backup.objects.contains(name)) << name;
+}
+
 TEST(Parity, APackOfABackupThatFailsAsInAnOutageStopsNoRestore) {
   ArchivedOnce c;
   SimArchive backup(c.world);

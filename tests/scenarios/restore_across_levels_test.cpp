@@ -1,6 +1,7 @@
 // Restores into clusters whose logs are at any level.
 #include <gmock/gmock.h>
 
+#include "base/limits.h"
 #include "client/cluster/metadata.h"
 #include "client/write/write.h"
 #include "log/records/declarations.h"
@@ -95,6 +96,24 @@ TEST(RestoreAcrossLevels, GivesNoDeclaredMembersToAClusterThatWouldInferOthers) 
   old.objects() = objects;
   EXPECT_THAT(old.Restore("e").message(), testing::HasSubstr("upgrade"));
   EXPECT_EQ(old.Restore("e/m0").message(), "");
+}
+
+TEST(RestoreAcrossLevels, TakesACycleThatWasFinishedWithFullAttributes) {
+  ClusterAtLevel old(Level::kRelease07);
+  const Attributes full{{"a", std::string(kMaxAttributeBytes - 1, 'x')}};
+  const std::uint64_t cycle = old.Create("g/1", 1);
+  old.Apply({edit::SetAttributes{.array = cycle, .set = full},
+             edit::SetCycles{"g", {.format = "%n", .steps = 1}}});
+  old.Apply({edit::Publish{cycle, 0, 1}});
+  ASSERT_TRUE(old.InfoOf("g/1").spec.attributes.contains(kFinishedKey));
+  old.BackUp();
+
+  for (const auto& [name, copy] : {std::pair("g", "copy/1"), std::pair("g/1", "copy")}) {
+    ClusterAtLevel fresh(kNewestLevel);
+    fresh.objects() = old.objects();
+    ASSERT_EQ(fresh.Restore(name).message(), "");
+    EXPECT_EQ(fresh.InfoOf(copy).spec.attributes.at("a"), full.at("a"));
+  }
 }
 
 TEST(RestoreAcrossLevels, FailsIfWhatItHasCopiedIsDeleted) {

@@ -160,6 +160,28 @@ class Room : public SizedArchive, public testing::WithParamInterface<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(SeenOrAQuota, Room, testing::Bool());
 
+TEST_F(SizedArchive, ARestoreFailsIfARecoveryComesAmidIt) {
+  Store("forecast", Steps(4), 'a');
+  ASSERT_EQ(Flush(), "");
+  SimArchive backup(world_);
+  ASSERT_TRUE(world_.Run(CopyBackup(world_.runtime(), archive_, backup)).ok());
+  User& user = scenario_.AddUser("operator", {.timeout = 1h});
+  bool has_begun = false;
+  const auto restore = [&]() -> Task<Status> {
+    const auto note = [&](const Restored&) { has_begun = true; };
+    co_return (co_await Restore(*user.client, backup, "forecast", "copy", note)).status();
+  };
+  const Future<Status> outcome = scenario_.Start(user, restore());
+  while (!has_begun && !outcome.ready()) world_.RunFor(1ms);
+  user.process.Pause();
+  ASSERT_EQ(Flush(), "");
+  LoseTheLog();
+  Recover();
+  Start();
+  user.process.Resume();
+  EXPECT_THAT(scenario_.Await(outcome).message(), HasSubstr("recovered amid the restore"));
+}
+
 TEST_P(Room, HistoryThatLiesAllOnOneNodeStaysWhileOverAQuarterIsFree) {
   const ArraySpec spec{
       .name = "mask", .shape = {1, kMiB}, .dtype = "S1", .chunks = {1, kMiB}, .codec = "none"};
@@ -449,6 +471,7 @@ TEST_P(SharedPacks, AreNotHeldByARecoveryOnceMoved) {
   Recover();
   Start();
   ExpectSteps("sea", "22211");
+  EXPECT_THAT(Flush(), HasSubstr("undid the latest changes"));
   Delete("sea");
   Purge("sea");
   ASSERT_EQ(Flush(), "");
@@ -456,6 +479,28 @@ TEST_P(SharedPacks, AreNotHeldByARecoveryOnceMoved) {
   const std::string cells(kWidth / 8, '1');
   for (const auto& [name, bytes] : archive_.objects)
     EXPECT_EQ(bytes.find(cells), std::string::npos) << name;
+}
+
+TEST_P(SharedPacks, AreFreedInABucketThatIsAtOrOverItsQuota) {
+  archive_.is_bucket = archive_.billed = true;
+  LoadAndCorrect(3, 5);
+  if (GetParam()) *archive_.capacity_bytes -= 1;
+  Store("new", Steps(8), 'n');
+  std::ignore = Flush();  // Freeing takes longer here than a flush waits.
+  world_.RunFor(5min);
+  EXPECT_EQ(Flush(), "");
+  ExpectSoundPoint(archive_);
+  ExpectSteps("sea", "22211");
+}
+
+TEST_P(SharedPacks, CostNoHistoryWithoutTheRoomToMoveThem) {
+  LoadAndCorrect(3, 5);
+  std::erase_if(archive_.objects,
+                [](const auto& one) { return one.first.starts_with("ballast/"); });
+  archive_.capacity_bytes = archive_.used_bytes() + 512 * kKiB;
+  Store("new", Steps(8), 'n');
+  EXPECT_THAT(Flush(), HasSubstr("full"));
+  EXPECT_EQ(world_.Run(ListHistory(client_, "sea"))->size(), 1U);
 }
 
 TEST_P(SharedPacks, CostNoHistoryThatIsTooThinToFreeThem) {
@@ -602,6 +647,31 @@ TEST_P(TightArchive, NeverJamsAndAlwaysHasAWholeRecoveryPoint) {
   ExpectSoundPoint(archive_);
   ASSERT_TRUE(world_.Run(Evict(client_, true)).ok());
   for (const auto& [name, value] : values) EXPECT_TRUE(Holds(name, Steps(2), value)) << name;
+}
+
+// The first images of the steps stay in a pack that 'other' keeps alive.
+TEST_F(SizedArchive, IsRebuiltWholeThoughAFreedStepHasComeBackAsFill) {
+  const Box steps{{0, 4}, {0, 8}};
+  Store("other", {{0, 64}, {0, 1024}}, 'o');
+  Store("run", steps, '1');
+  const std::uint64_t id = Raw((*world_.Run(OpenArray(client_, "run")))->array_id());
+  const auto settle = [&] {
+    Purge("");
+    ASSERT_EQ(Flush(), "");
+    world_.RunFor(10s);
+  };
+  settle();
+  Change({.edits = {edit::Publish{id, 0, 4}, edit::Drop{id, 0, 2}}});
+  settle();
+  Change({.edits = {edit::Unpublish{id, 0}}});
+  Fill("run", {{0, 1}, {0, 2}}, '2');
+  settle();
+  Fill("run", {{0, 1}, {0, 2}}, '3');
+  settle();
+  ASSERT_TRUE(world_.Run(Evict(client_, true)).ok());
+  LoseThePointsIndexAndRepair();
+  EXPECT_TRUE(Holds("other", {{0, 64}, {0, 1024}}, 'o'));
+  EXPECT_TRUE(Holds("run", {{0, 1}, {2, 8}}, '\0'));
 }
 
 TEST_F(SizedArchive, ABackupKeepsItsParityInADestinationThatFillsAsItIsPruned) {

@@ -467,6 +467,29 @@ TEST(Quarantine, ClientsCannotEmptyTheCluster) {
   EXPECT_EQ(ClientsComplainOf(3, 8), 2);
 }
 
+TEST(Quarantine, OneThatDiesThereLeavesItsPlaceToTheNext) {
+  Ward ward(6);
+  ward.network.Cut("client", ward.patient->host);
+  ward.scenario.world.RunFor(5s);
+  ASSERT_EQ(ward.Chart().state, "quarantined");
+  ward.scenario.cluster.PowerOff(*ward.patient, 1h);
+  ward.scenario.world.RunFor(10s);
+  ward.patient = &ward.scenario.cluster.machines[(ward.patient->index + 1) % 6];
+  ward.network.Cut("client", ward.patient->host);
+  EXPECT_LT(ward.SlowestStep(5s), 5s);
+  EXPECT_EQ(ward.Chart().state, "quarantined");
+}
+
+TEST(Quarantine, HasRoomForTwoWithThreeCopies) {
+  Ward ward(6);
+  ASSERT_TRUE(ward.scenario.world.Run(ward.scenario.testbed.SetCopies(3)).ok());
+  for (const std::size_t offset : {0, 1})
+    ward.network.Cut("client",
+                     ward.scenario.cluster.machines[(ward.patient->index + offset) % 6].host);
+  EXPECT_LT(ward.SlowestStep(5s), 8s);
+  EXPECT_EQ(ward.taken_out, 2);
+}
+
 TEST(Quarantine, NeedsNoThirdObserver) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     Ward ward(3, false, seed);
@@ -516,6 +539,25 @@ TEST(HungDisk, IsNamedByStatusUntilItIsBack) {
     scenario.world.RunFor(30s);
     EXPECT_EQ(std::ranges::count(problems(), "its disk hangs"), 0);
   }
+}
+
+TEST(HungDisk, OfMostMachinesIsGotRoundIfTheyShareARack) {
+  Scenario scenario(Scenario::Nodes(5));
+  for (Machine& machine : scenario.cluster.machines) {
+    machine.rack = std::string("abcaa").substr(machine.index, 1);
+    scenario.cluster.Kill(machine, 0s);
+    scenario.AwaitWhole();
+  }
+  scenario.world.RunFor(5s);
+  User& user = scenario.AddUser("user");
+  for (Machine& machine : scenario.cluster.machines) {
+    if (machine.rack == "a") machine.disk.conditions.latency = {1h, 1h};
+  }
+  scenario.Write(user, scenario.whole_step);
+  scenario.world.RunFor(18s);
+  const Duration began = scenario.world.now();
+  EXPECT_EQ(scenario.Await(scenario.Write(user, scenario.whole_step)).message(), "");
+  EXPECT_LT(scenario.world.now() - began, 1s);
 }
 
 // The sick node stays a member, since it is needed for reads.

@@ -14,6 +14,8 @@ using testing::HasSubstr;
 class SpareNotaries : public testing::TestWithParam<int>, protected Court {
  protected:
   SpareNotaries() : Court(Scenario::Nodes(11), "", 1, /*sits=*/false, NodeLimits().spare_notaries) {
+    others = WithSpares(others);
+    spares.clear();
     std::array on_bench{false, false, true, true, true};
     for (int i = 0; i < GetParam(); ++i) std::ranges::next_permutation(on_bench);
     for (std::size_t i = 0; i < on_bench.size(); ++i)
@@ -33,15 +35,8 @@ class SpareNotaries : public testing::TestWithParam<int>, protected Court {
     reader->process.Resume();
     for (Machine* notary : bench) notary->process->Resume();
   }
-  void DeafenTo(const std::vector<Machine*>& notaries) {
-    world.datagrams().detain = [=](const Process& from, const Process& to) {
-      const bool lost = std::ranges::count(notaries, from.host(), &Machine::host) > 0;
-      return lost && to.host() == "reader" ? Duration::max() : Duration{};
-    };
-  }
 
   std::vector<Machine*> bench;
-  std::vector<Machine*> spares;
   Box box;
 };
 INSTANTIATE_TEST_SUITE_P(AnyBench, SpareNotaries, testing::Range(0, 10));

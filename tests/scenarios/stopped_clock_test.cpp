@@ -7,7 +7,7 @@
 #include "client/catalog/users.h"
 #include "client/read/fetch.h"
 #include "client/write/write.h"
-#include "scenarios/scenario.h"
+#include "scenarios/court.h"
 #include "sim/cluster/fetcher.h"
 #include "wire/holder_methods.h"
 #include "wire/methods.h"
@@ -128,12 +128,16 @@ TEST(Freshness, ACalmReadCostsNoBarrierHoweverSeldomItComes) {
   EXPECT_EQ(scenario.Total("barrier_reads"), before);
 }
 
-TEST(Freshness, ASilentOrLateNotaryCostsNoWaitAndBarriersOnlyMeanwhile) {
-  Pause pause(false, /*spares=*/0);
+class FreshnessByPanel : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(, FreshnessByPanel, EachPanel());
+
+TEST_P(FreshnessByPanel, ASilentOrLateNotaryCostsNoWaitAndBarriersOnlyMeanwhile) {
+  Pause pause(false, GetParam());
   Scenario& scenario = pause.scenario;
   const std::int64_t at_first = scenario.Total("barrier_reads");
   const std::vector<Machine*> notaries = scenario.Notaries();
-  ASSERT_EQ(notaries.size(), 3);
+  const bool has_spare = GetParam() > 0;
+  ASSERT_EQ(notaries.size(), has_spare ? 4 : 3);
   for (const Duration delay : {Duration::max(), Duration(1s)}) {
     for (const Machine* notary : notaries) {
       const bool is_its_own = notary == pause.owner;
@@ -147,7 +151,7 @@ TEST(Freshness, ASilentOrLateNotaryCostsNoWaitAndBarriersOnlyMeanwhile) {
       }
     }
   }
-  EXPECT_LE(scenario.Total("barrier_reads") - at_first, 2 * 3 * 3);  // One for each read.
+  EXPECT_LE(scenario.Total("barrier_reads") - at_first, has_spare ? 0 : 2 * 3 * 3);  // One a read.
   scenario.world.datagrams().detain = nullptr;
   scenario.KeepReading(pause.regular, pause.chunk, 10ms);
   scenario.world.RunFor(100ms);

@@ -4,7 +4,7 @@
 
 #include "client/catalog/admin.h"
 #include "client/write/write.h"
-#include "scenarios/scenario.h"
+#include "scenarios/court.h"
 #include "wire/peer_methods.h"
 
 namespace upwell::sim {
@@ -121,15 +121,18 @@ TEST(ThreeCopies, OutlastARackAndOneMoreMachine) {
   }
 }
 
-TEST(ThreeCopies, CountOnlyOnceEarlierWritesHaveThemToo) {
-  CopiesStory story(6, 2, kNewestLevel, /*spares=*/0);
+class ThreeCopiesAndPanel : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(, ThreeCopiesAndPanel, EachPanel());
+
+TEST_P(ThreeCopiesAndPanel, CountOnlyOnceEarlierWritesHaveThemToo) {
+  CopiesStory story(6 + GetParam(), 2, kNewestLevel, GetParam());
   EXPECT_EQ(story.Look().spare_failures, 1);
   const std::vector<Machine*> keepers = story.Keepers();
   story.Hold([](const Message& message) { return message.Calls<FetchPiecesMethod>(); });
   pb::AdminRequest request;
   request.set_copies(3);
   EXPECT_FALSE(story.world.Run(Administer(story.testbed.client, request))->done);
-  EXPECT_EQ(story.Notaries().size(), 5);
+  EXPECT_EQ(story.Notaries().size(), 5 + GetParam());
   EXPECT_EQ(story.Look().copies, 3);
   EXPECT_EQ(story.Look().spare_failures, 1);
   story.Release();
@@ -140,13 +143,13 @@ TEST(ThreeCopies, CountOnlyOnceEarlierWritesHaveThemToo) {
   EXPECT_EQ(story.Mend(), "");
 }
 
-TEST(ThreeCopies, BecomeTwoAgain) {
-  CopiesStory story(5, 3, kNewestLevel, /*spares=*/0);
+TEST_P(ThreeCopiesAndPanel, BecomeTwoAgain) {
+  CopiesStory story(5 + GetParam(), 3, kNewestLevel, GetParam());
   EXPECT_EQ(story.Keepers().size(), 3);
   ASSERT_TRUE(story.world.Run(story.testbed.SetCopies(2)).ok());
   story.world.RunFor(1s);
   EXPECT_EQ(story.Keepers().size(), 2);
-  EXPECT_EQ(story.Notaries().size(), 3);
+  EXPECT_EQ(story.Notaries().size(), 3 + GetParam());
   EXPECT_EQ(story.Look().spare_failures, 1);
   story.Strike(*story.Keepers().front(), Fate::kWiped);
   story.ExpectNoCallFails();

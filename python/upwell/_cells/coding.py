@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from upwell._cells import ranges
 from upwell._files import times
 from upwell._files.packing import FACTORS, LIMITS, SCALING, Mask, unpacked
 from upwell._fills import BOUNDS_KEYS, MARKER_KEYS, NOT_A_TIME, counts_time, has_time_units, markers
@@ -58,11 +59,13 @@ class Coding:
         kept = {k: v for k, v in self.attrs.items() if k not in LIMITS or k in limits}
         return replace(self, attrs=kept | dict(limits))
 
-    def without_leftovers(self) -> "Coding":
-        """Short integers that limit floats are left from the counts that those once were."""
-        own = self.limits if self.dtype.kind == "f" else {}
-        stale = {key for key, limit in own.items() if np.asarray(limit).dtype.char in "bBhH"}
-        return self.with_limits({k: own[k] for k in own.keys() - stale}) if stale else self
+    @property
+    def masking_limits(self) -> dict[str, Any]:
+        return {key: self.attrs[key] for key in ranges.masking(self.attrs, self.dtype)}
+
+    def as_read(self, *, is_label: bool) -> "Coding":
+        """Without the limits, if they do not apply to such a variable."""
+        return self.with_limits({}) if ranges.spares(self.attrs, is_label=is_label) else self
 
     @functools.cached_property
     def markers(self) -> NDArray[Any]:
@@ -79,6 +82,11 @@ class Coding:
     @property
     def marker(self) -> Any:
         """The cell for a missing value, or None if there is none."""
+        if self.markers.size and "_Unsigned" in self.attrs and self.dtype.kind in "iu":
+            # xarray gives a `_FillValue` the other sign, but compares a `missing_value` as it is.
+            counts = unpacked({"_Unsigned": self.attrs["_Unsigned"]}, self.markers)
+            is_known = np.isin(counts, self.attrs.get("missing_value", []))
+            return next(iter(self.markers[is_known | ("_FillValue" in self.attrs)]), None)
         if self.markers.size:
             return self.markers[0]
         blank = {"f": np.nan, "c": np.nan, "M": "NaT", "m": "NaT", "S": b"", "U": ""}
@@ -106,6 +114,10 @@ class Coding:
         if self.default_fill is not None or self.limits:
             missing |= self.mask.apply(cells.astype(self.dtype, copy=False))
         return missing
+
+    def outside(self, cells: NDArray[Any]) -> NDArray[np.bool_]:
+        """The cells that only the limits mask."""
+        return self.missing(cells) & ~self.with_limits({}).missing(cells)
 
     def numbers(self, cells: NDArray[Any]) -> NDArray[Any]:
         """Physical values, in the type that xarray gives them, except that integers which are not

@@ -46,7 +46,7 @@ def _seconds(times: NDArray[Any]) -> NDArray[np.float64]:
     return times.astype(np.int64) * np.float64(seconds)
 
 
-def _same_times(back: NDArray[Any], values: NDArray[Any], exact: bool) -> Any:
+def same_times(back: NDArray[Any], values: NDArray[Any], exact: bool) -> Any:
     error = FLOAT_TIME_ERROR * (not exact)
     if values.dtype == object:
         return abs(back - values) <= error.item()
@@ -73,10 +73,13 @@ def _counted(
     counts = counts.astype(dtype, copy=False)
     back = _decoded(counts, coding, values.dtype)
     if is_time:
-        return counts, back, _same_times(back, values, exact)
-    share = max(1e-6, np.finfo(dtype).eps if dtype.kind in "fc" else 0)
+        return counts, back, same_times(back, values, exact)
+    # Unpacking rounds twice: as it scales, and as it adds the offset.
+    kinds = [dtype, back.dtype, np.promote_types(given.dtype, "f4" if given.dtype == "f2" else "?")]
+    share = max((np.finfo(kind).eps for kind in kinds if kind.kind in "fc"), default=0)
+    scaled = np.nan_to_num(np.abs(values - np.float64(np.ravel(coding.get("add_offset", 0))[0])))
     step = 0 if exact else np.abs(coding.get("scale_factor", 1))
-    kept = np.isclose(back, values, share, step + share * np.abs(coding.get("add_offset", 0)), True)
+    kept = np.isclose(back, values, share, step + share * scaled, True)
     if given.dtype.kind in "iu":
         kept &= np.rint(back).astype(given.dtype) == given
     return counts, back, kept

@@ -91,7 +91,8 @@ class Meant:
     def _check_marks(
         self, spec: _native.ArraySpec, stored: Coding, cells: Any, missing: NDArray[np.bool_]
     ) -> None:
-        if missing.any() and not stored.marked(np.asarray(masked_cell(spec))):
+        is_marked = stored.marker is not None and stored.marked(np.asarray(masked_cell(spec)))
+        if missing.any() and not is_marked:
             raise ValueError(f"{spec.name!r} has no _FillValue for the missing values")
         if not (stored.markers.size or self._source.limits):
             return
@@ -101,4 +102,4 @@ class Meant:
             raise ValueError(f"{spec.name!r} would read the value {known[taken][0]} as missing")
         source = self._source if self._says(FACTORS) else stored.with_limits(self._source.limits)
         if source.limits and (own := limits.in_force(source, stored)):
-            limits.check_validity(spec.name, known, own, stored.without_leftovers())
+            limits.check_validity(spec.name, known, own, stored)

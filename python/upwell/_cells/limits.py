@@ -8,8 +8,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from upwell._cells import ranges
 from upwell._cells.coding import Coding
-from upwell._files.packing import SCALING, in_counts
+from upwell._files.packing import SCALING
 from upwell._views.clocks import Clock
 
 _OPPOSITE = {"valid_min": "valid_max", "valid_max": "valid_min", "valid_range": "valid_range"}
@@ -34,20 +35,35 @@ def _recounted(count: float, side: int, theirs: Clock, ours: Clock) -> float:
     return float((nanoseconds - ours.origin_ns) / ours.unit_ns)
 
 
+def _stated(coding: Coding) -> dict[str, Any]:
+    """The limits that say something about its cells, whether or not they mask any."""
+    low, high = ranges.ends({key: np.ravel(limit) for key, limit in coding.limits.items()})
+    own = {
+        key: limit
+        for key, limit in coding.limits.items()
+        if np.asarray(limit).dtype.kind in "iuf"
+        and not ranges.is_leftover(coding.attrs, key, coding.dtype)
+    }
+    is_placeholder = len(own) == len(coding.limits) and low and high and low > high
+    return coding.masking_limits if is_placeholder else own
+
+
 def converted(source: Coding, target: Coding) -> dict[str, Any]:
-    """The limits of `source`, as `target` counts them."""
+    """The limits of `source`, so that they mask the same cells once those are coded as `target`."""
+    idle = ranges.carried(source.attrs, source.dtype, target.attrs, target.dtype)
+    return idle | _translated(source.with_limits(source.masking_limits), target)
+
+
+def _translated(source: Coding, target: Coding) -> dict[str, Any]:
+    """Its limits as `target` counts them, except that those in physical units stay so."""
     clocks, counting = _clocks(source, target), target.mask.counts
     is_same = (source.factors, source.mask.counts) == (target.factors, counting) and not clocks
     if is_same or not {source.dtype.kind, target.dtype.kind} <= set("iuf"):
         return source.limits
     (scale, offset), result = target.factors, source.limits
     scaling = Coding(source.dtype, {k: source.attrs[k] for k in SCALING if k in source.attrs})
-    own = source.without_leftovers().limits
-    for key in [key for key in own if in_counts(source.attrs, key, source.dtype)]:
-        del result[key]
-    for key, limit in own.items():
-        if not in_counts(source.attrs, key, source.dtype):
-            continue
+    counted = [key for key in result if not ranges.is_physical(source.attrs, key, source.dtype)]
+    for key, limit in [(key, result.pop(key)) for key in counted]:
         with np.errstate(all="ignore"):
             cast = (given := np.ravel(limit)).astype(source.dtype)
             is_cell = source.dtype.kind == "f" or (cast == given).all()  # It unpacks as they did.
@@ -75,12 +91,10 @@ def widened(stored: Coding, source: Coding, cells: NDArray[Any] | None) -> dict[
     """The limits of `stored` that must change, so that it calls valid all that `source` does.
     `cells` are the new ones as they will be stored, if they can be seen."""
     changed = {}
-    for key, limit in stored.without_leftovers().limits.items():
-        if (old := np.ravel(limit)).dtype.kind not in "iuf":
-            continue
-        is_counted = in_counts(stored.attrs, key, stored.dtype)
+    for key, limit in _stated(stored).items():
+        old, is_counted = np.ravel(limit), not ranges.is_physical(stored.attrs, key, stored.dtype)
         space = stored if is_counted else _unpacked(stored)
-        own = space.with_limits(converted(source.without_leftovers(), space))
+        own = space.with_limits(_translated(source.with_limits(_stated(source)), space))
         ends, counting = [own.mask.low, own.mask.high], own.mask.counts
         valid = None
         if cells is not None:
@@ -103,10 +117,9 @@ def widened(stored: Coding, source: Coding, cells: NDArray[Any] | None) -> dict[
 
 def in_force(source: Coding, target: Coding) -> Coding | None:
     """`target` with the limits of `source`, or None if readers disagree about those."""
-    own = source.without_leftovers()
-    if not all(in_counts(own.attrs, key, own.dtype) for key in source.limits):
+    if len(source.masking_limits) < len(source.limits):
         return None
-    return target.with_limits(converted(own, target))
+    return target.with_limits(_translated(source, target))
 
 
 def nearest_outside(own: Coding, cells: NDArray[Any]) -> NDArray[Any]:
@@ -115,6 +128,14 @@ def nearest_outside(own: Coding, cells: NDArray[Any]) -> NDArray[Any]:
     ends = [np.sort(counts[counts < low])[-1:] for low in own.mask.low]
     ends += [np.sort(counts[counts > high])[:1] for high in own.mask.high]
     return np.concatenate([counts[:0], *ends]).view(own.dtype)
+
+
+def valid_ends(own: Coding, cells: NDArray[Any]) -> NDArray[Any]:
+    """The least and the greatest of the valid cells, if there are any."""
+    counts = cells[~own.missing(cells)].view(own.mask.counts)
+    return np.array([counts.min(), counts.max()] if counts.size else [], counts.dtype).view(
+        own.dtype
+    )
 
 
 def check_validity(name: str, cells: NDArray[Any], own: Coding, shared: Coding) -> None:

@@ -8,7 +8,7 @@ import uuid
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,14 +18,17 @@ from upwell._agreement import Difference, Offer, Surroundings, compare
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, spool
 from upwell._catalog import HOLDS_KEY, Contents, join, parent_of
+from upwell._cells.coding import Coding
+from upwell._cells.ranges import is_physical
 from upwell._commit import Draft, check_write_size, commit
-from upwell._exact_times import misread, note_exact, noted_clock
+from upwell._exact_times import misread, note_floats
 from upwell._files import narrowing, netcdf_source, overwrites, ranks, series
-from upwell._files.instants import exact_steps
+from upwell._files.instants import rough_steps, singles_of
 from upwell._files.labels import grid_variables
 from upwell._files.packing import FACTORS
-from upwell._files.recoding import Share, coding, counted_with, encoded_as
+from upwell._files.recoding import Share, as_read, coding, counted_with, encoded_as
 from upwell._files.source import Cells, Part, Source
+from upwell._files.widening import Widening
 from upwell._fills import cf_attrs, has_time_units, markers
 from upwell._growing import append_to_all, declare_steps, runs_holding
 from upwell._native import RangeSet
@@ -35,8 +38,11 @@ from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._staging import Staging
 from upwell._steps import all_steps, withdrawn_steps
-from upwell._views.clocks import Clock
+from upwell._views.clocks import Clock, Singles
 from upwell.errors import ShapeChanged, Unavailable
+
+if TYPE_CHECKING:
+    from upwell._xarray.validity import Validity
 
 # Each attempt is lost to another client's append.
 MAX_ATTEMPTS = 20
@@ -82,7 +88,8 @@ def _as_source(session: Session, name: str, infos: dict[str, _native.ArrayInfo])
         )
         was_netcdf = "deflate" in notes
         fill = netcdf_source.default_fill(array.dtype, attrs) if was_netcdf else None
-        source.cells[path] = Cells([Part(array.__getitem__, source.file, path, default_fill=fill)])
+        part = Part(array.__getitem__, source.file, path, default_fill=fill, in_cluster=True)
+        source.cells[path] = Cells([part])
     return source
 
 
@@ -212,6 +219,7 @@ class Append:
             self._infos = infos_by_path(self._around.contents)
             self._stored = _as_source(self.session, self.name, self._infos)
             self._recoded: dict[str, Share] = {}
+            self._converted: set[str] = set()  # Those whose new cells are all valid, or marked.
             with contextlib.suppress(Overtaken, ShapeChanged):
                 return self._attempt(files, dim, sort)
         raise Unavailable(f"other clients kept changing {self.name!r}; try again")
@@ -252,7 +260,9 @@ class Append:
         fill, shares = self._stored.cells[path].parts[0].default_fill, []
         for file in (series.with_dim(file, path, dim) for file in files):
             given = replace(file.schema.variables[path], attrs=coding(file, path))
-            shares.append(encoded_as(Share(given, file.cells[path]), like, fill))
+            shares.append(
+                encoded_as(as_read(Share(given, file.cells[path]), files, path), like, fill)
+            )
         return Share(*series.end_to_end(shares, path, dim))
 
     def _steps(
@@ -265,6 +275,7 @@ class Append:
                 if share := self._in_stored_encoding(files, path, dim):
                     steps = self._filled(share)
                     if not self._would_round(files, share, path, steps):
+                        self._converted.add(path)
                         return steps
         return self._in_joined_encoding(joined, path)
 
@@ -276,7 +287,7 @@ class Append:
         is_label = own.dims == (path.rpartition("/")[2],) and has_time_units(own.attrs)
         if not (is_label and own.dtype == np.float32 and (clock := Clock.of(own.attrs, own.dtype))):
             return False
-        exact = steps[exact_steps(files, share.cells.parts, path)]
+        exact = steps[~rough_steps(files, share.cells.parts, path)]
         return bool(misread(clock, exact, markers(own.attrs, own.dtype)).size)
 
     def _in_joined_encoding(self, joined: Source, path: str) -> NDArray[Any] | None:
@@ -300,8 +311,21 @@ class Append:
                 steps[other] = self._in_joined_encoding(joined, other)
         return steps
 
-    def _recode(self, dim: str) -> None:
-        """Replaces arrays by others with the same values, in one commit."""
+    def _check_copies(
+        self, widenings: Mapping[str, Widening], copies: Mapping[str, Array], key: int
+    ) -> None:
+        """The old arrays have the watch `key`."""
+        infos = self._infos | {path: copy._native.info() for path, copy in copies.items()}
+        copied = _as_source(self.session, self.name, infos)
+        for path, own in widenings.items():
+            if problem := own.difference(copied):
+                probe = _native.Transaction()  # It fails if the old one was written meanwhile.
+                probe.expect_unwritten(self._infos[path].id, key)
+                self.session.writer().commit(probe)
+                raise ValueError(problem)
+
+    def _recode(self, dim: str, steps: Mapping[str, Any]) -> None:
+        """Replaces arrays by others with the same values, in one commit. They will get `steps`."""
         old, key = {path: self._infos[path] for path in self._recoded}, uuid.uuid4().int >> 64 | 1
         for path, info in old.items():
             if info.dropped or not path:
@@ -318,7 +342,11 @@ class Append:
         for path, info in old.items():
             if watched[path].dropped or watched[path].spec.attributes != info.spec.attributes:
                 raise Overtaken
-        variables = {path: share.variable for path, share in self._recoded.items()}
+        widenings = {
+            path: Widening(self.pool, self.window, self._stored, path, share)
+            for path, share in self._recoded.items()
+        }
+        variables = {path: own.variable(steps.get(path)) for path, own in widenings.items()}
         groups = {path.rpartition("/")[0]: GroupSchema({}) for path in variables}
         specs = array_specs(Schema(groups, variables, [dim]), None, None)
         for path, spec in specs.items():
@@ -352,6 +380,7 @@ class Append:
             staging.create({path: {HOLDS_KEY + dim: "true"} for path in groups}, specs)
             for path, array in (arrays := staging.arrays(specs)).items():
                 _copy_cells(self.pool, self.window, self._recoded[path], array)
+            self._check_copies(widenings, arrays, key)
             contents = self._check_unchanged()  # A new layout ends no watch.
             latest = infos_by_path(contents)
             joining = {
@@ -367,6 +396,28 @@ class Append:
         self._infos |= {
             path: now[path] for path in specs if now[path].spec.shape == specs[path].shape
         }
+
+    def _range_guard(
+        self, files: Sequence[Source], path: str, steps: Any, watch: int | None = None
+    ) -> "Validity | None":
+        """It makes the array's valid range take in the new cells, if they need that."""
+        info = self._infos[path]
+        own = Coding(np.dtype(info.spec.dtype), cf_attrs(info.spec))
+        if not (own.masking_limits and own.outside(steps).any()):
+            return None
+        from upwell._xarray.validity import Validity  # It brings in xarray, which is slow to load.
+
+        array = Array(self.session, self.session.open_array(info.id))
+        given = next(f.schema.variables[path] for f in files if path in f.cells)
+        # Releases before 0.8.0 left limits in physical units on the floats that they had unpacked.
+        is_idle = all(
+            is_physical(given.attrs, key, given.dtype) and np.array_equal(given.attrs[key], limit)
+            for key, limit in own.masking_limits.items()
+        )
+        is_spared = is_idle or path in self._stored.grid
+        return Validity(
+            array, info, own.with_limits({}), steps, None, is_spared=is_spared, watch=watch
+        )
 
     def _differs(
         self, info: _native.ArrayInfo, files: Sequence[Source], path: str, _: Box
@@ -409,7 +460,7 @@ class Append:
     def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         steps: dict[str, NDArray[Any]] = {}
         kept: set[str] = set()
-        exact: dict[str, NDArray[Any]] = {}
+        floats: dict[str, tuple[Singles | None, NDArray[np.bool_]]] = {}
         named = dim or files[0].schema.only_unlimited()
         for given in series.families(files):
             paths = given[0].cells.keys() & self._stored.cells.keys()
@@ -428,7 +479,9 @@ class Append:
                 if path in kept and path in steps:
                     raise ValueError(f"files of different variables differ in {path!r}")
                 if cells is not None and cells.ndim == 1 and path.rpartition("/")[2] == dim:
-                    exact[path] = cells[exact_steps(family, joined.cells[path].parts[1:], path)]
+                    singles = tuple({one for f in family for one in singles_of(f, path) or ()})
+                    are_rough = rough_steps(family, joined.cells[path].parts[1:], path)
+                    floats[path] = singles or None, are_rough
         runs = runs_along(self._around.contents, str(dim))
         held = {
             runs[group].name
@@ -443,7 +496,7 @@ class Append:
         check_write_size(sum(cells.nbytes for cells in steps.values()), "append fewer files")
         self.check_files()
         if self._recoded:
-            self._recode(str(dim))
+            self._recode(str(dim), steps)
 
         # Each file may count its steps from zero, or not at all, and NEMO's times are all zero.
         # `series.extend` has judged such files by their other times.
@@ -455,13 +508,16 @@ class Append:
         )
         may_repeat = not (sort and are_labelled)
 
+        converted = self._converted - self._recoded.keys()
+        self._guards = {path: self._range_guard(files, path, steps[path]) for path in converted}
+
         def grow(draft: Draft) -> None:
             now = self._check_unchanged()
             for info in self._planned_on().values():
                 draft.expect_labels(info)
             for path, info in infos_by_path(now).items():
-                if path in exact:
-                    note_exact(self.session, draft.edits, info, noted_clock(info.spec), exact[path])
+                if path in floats:
+                    note_floats(self.session, draft.edits, info, steps[path], *floats[path])
                     draft.judged_times.add(info.id)
             values = {path or next(iter(now.arrays)): cells for path, cells in steps.items()}
             runs = runs_holding(now, str(dim), values)
@@ -471,5 +527,16 @@ class Append:
 
         self._commit(steps, grow)
 
+    def _widen_ranges(self, draft: Draft) -> None:
+        """Before any other edit of those arrays, which would end the watches on them."""
+        for path, validity in self._guards.items():
+            if validity:
+                self._check_unchanged()
+                validity.guard(draft, self._infos[path])
+
     def _commit(self, steps: Mapping[str, Any], grow: Callable[[Draft], None]) -> None:
-        commit(self.session, grow)
+        def build(draft: Draft) -> None:
+            self._widen_ranges(draft)
+            grow(draft)
+
+        commit(self.session, build)

@@ -3,17 +3,25 @@
 import itertools
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 from upwell import _native
-from upwell._commit import Draft, Promised
-from upwell._files import appending, following, in_place, overwrites
+from upwell._blocks import Box, in_order
+from upwell._cells import limits
+from upwell._commit import Draft, Promised, commit
+from upwell._files import appending, following, in_place, overwrites, series
 from upwell._files.labels import label_variables
-from upwell._files.recoding import Share
+from upwell._files.recoding import Share, count_alike
 from upwell._files.remote import attached_files
-from upwell._files.source import Source
+from upwell._files.source import Cells, Source
 from upwell._schema import Variable
 from upwell.errors import DataLoss
+
+if TYPE_CHECKING:
+    from upwell._xarray.validity import Validity
 
 
 class _Steps(Promised):
@@ -27,6 +35,13 @@ class _Steps(Promised):
 
     def tobytes(self) -> bytes:
         return self.share.cells.digest(self.shape).encode()
+
+
+def _telling_cells(share: Share, box: Box) -> tuple[NDArray[Any], NDArray[Any]]:
+    """Those nearest to each end of its valid range: within it, and outside."""
+    own = replace(share.coding, dtype=share.variable.dtype.newbyteorder("="))
+    cells = share.cells.read(box).astype(own.dtype, copy=False)
+    return limits.valid_ends(own, cells), limits.nearest_outside(own, cells)
 
 
 def _is_coded_alike(stored: Variable, joined: Variable) -> bool:
@@ -81,12 +96,49 @@ class AppendInPlace(appending.Append):
         if new:
             super()._attempt(new, dim, sort)
 
+    def _as_they_lie(self, files: Sequence[Source], path: str, dim: str) -> Share | None:
+        """The files' steps, if only their limits differ from those of the stored array."""
+        stored, *given = (
+            Share(f.schema.variables[path], f.cells[path]) for f in (self._stored, *files)
+        )
+        dims = {share.variable.dims for share in given} | {stored.variable.dims}
+        if len(dims) > 1 or dim not in dims.pop() or not count_alike([stored, *given]):
+            return None
+        share = Share(*series.end_to_end(given, path, dim))
+        return share if in_place.is_attachable(path, share.variable, share.cells, False) else None
+
+    def _own_watch(self) -> int | None:
+        """That of an untouched dataset, which another would make count as written to."""
+        key = overwrites.watch_key(self.name, listing := self.session.list(self.name))
+        return key if overwrites.expect_unwritten(self.session, listing, key, Draft(0)) else None
+
+    def _range_guard(
+        self, files: Sequence[Source], path: str, steps: Any, watch: int | None = None
+    ) -> "Validity | None":
+        """Attached cells stay as they are, so the array's range must also mask what theirs do."""
+        if not isinstance(steps, _Steps):
+            return super()._range_guard(files, path, steps, self._own_watch())
+        shares = [Share(f.schema.variables[path], f.cells[path]) for f in files if path in f.cells]
+        tasks = ((own, box) for own in shares for box in Cells.blocks(own.variable.shape))
+        stored = Share(self._stored.schema.variables[path], self._stored.cells[path]).coding
+        found = [(np.empty(0, stored.dtype),) * 2]
+        found += in_order(self.pool, _telling_cells, tasks, self.window)
+        valid, outside = map(np.concatenate, zip(*found, strict=True))
+        wider = limits.widened(stored, stored.with_limits({}), valid)
+        if not (masked := stored.with_limits(stored.limits | wider).missing(outside)).all():
+            obstacle = f"has the cell {outside[~masked][0]}, which only its own valid range masks"
+            raise in_place.refusal(shares[0].file, path, obstacle)
+        return super()._range_guard(files, path, valid, self._own_watch())
+
     def _steps(self, files: Sequence[Source], joined: Source, path: str, dim: str) -> Any:
         variable, cells = joined.schema.variables[path], joined.cells[path]
         head, *tail = cells.parts
         is_label = path in label_variables(self._stored.schema)
         if cells.axis is None or path.rpartition("/")[2] == dim:
             return super()._steps(files, joined, path, dim)
+        if head.recoded and not is_label and (own := self._as_they_lie(files, path, dim)):
+            self._converted.add(path)
+            return _Steps(own)
         share = appending.along(variable, cells.axis, tail)
         if head.stacked:
             obstacle = f"differs from that of {self._stored.file}, where it lacks {dim!r}"
@@ -151,6 +203,7 @@ class AppendInPlace(appending.Append):
 
         def build(draft: Draft) -> None:
             is_untouched = overwrites.expect_untouched(self.session, self.name, draft)
+            self._widen_ranges(draft)
             for info, edit, _, _ in prepared:
                 draft.expect_shape(info)
                 draft.edits.attach(edit)
@@ -163,4 +216,4 @@ class AppendInPlace(appending.Append):
             if is_untouched:
                 overwrites.watch(self.session, self.name, draft)
 
-        super()._commit(steps, build)
+        commit(self.session, build)

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import re
 import tempfile
 from collections.abc import Callable, Collection, Generator, Iterator, Mapping
 from concurrent.futures import Executor
@@ -17,6 +18,7 @@ from upwell._files.finding import METADATA_FILES
 from upwell._files.outgoing import Outgoing
 
 _MARK = ".upwell-export"  # Says that all beside it is an unfinished export, and names its layout.
+_INDICES = re.compile(r"(/[0-9]+)*$")  # Of a chunk, at the end of its key.
 
 
 def _has_metadata(place: Bucket) -> bool:
@@ -27,9 +29,13 @@ def _contents(place: Bucket) -> Iterator[str]:
     return (key for key in place.listed() if key and not key.startswith(STORE_CLAIM))
 
 
+def _in_use(place: Bucket) -> FileExistsError:
+    return FileExistsError(f"{place} holds objects, but no Zarr store; move them away first")
+
+
 def _check_unused(place: Bucket) -> None:
     if any(_contents(place)) and not place.has(_MARK):
-        raise FileExistsError(f"{place} holds objects, but no Zarr store; move them away first")
+        raise _in_use(place)
 
 
 def is_taken(target: Bucket) -> bool:
@@ -109,12 +115,36 @@ def write_netcdf(
 def _clear(place: Bucket) -> None:
     """Leaves only a mark. Metadata goes first, so that no reader takes lost chunks for fill."""
     place.put(_MARK, b"")
-    keys = set(_contents(place)) - {_MARK}
+    keys = {*_contents(place), *filter(place.has, METADATA_FILES)} - {_MARK}
     names = {*METADATA_FILES, ".zmetadata"}
     for first in (keys & names, {key for key in keys if key.rpartition("/")[2] in names}):
         place.delete(first & keys)
         keys -= first
     place.delete(keys)
+
+
+def _begin(place: Bucket, digest: bytes) -> bool:
+    """Marks it as an unfinished export, and gives whether it was one of that layout. Only a mark
+    that is there lets it delete anything."""
+    if (mark := place.get(_MARK)) and mark[0] == digest:
+        return True
+    if mark:
+        _clear(place)
+    elif any(_contents(place)):
+        raise _in_use(place)
+    place.put(_MARK, digest)
+    return False
+
+
+def _check_whole(place: Bucket, chunks: Mapping[str, int], documents: Collection[str]) -> None:
+    """Raises unless it is seen to hold each of the chunks, with its size. Deletes any other, which
+    an earlier listing or read has overlooked."""
+    sizes = dict(place.sizes())
+    for key, size_bytes in chunks.items():
+        if sizes.pop(key, None) != size_bytes and not place.has_size(key, size_bytes):
+            raise OSError(f"{place} has not kept {key}; run the command again")
+    folders = {f"{key.removesuffix('zarr.json')}c" for key in documents}
+    place.delete(key for key in sizes if _INDICES.sub("", key) in folders)
 
 
 def _check_out_of_reach(target: Bucket, earlier: Announcements, documents: Collection[str]) -> None:
@@ -145,22 +175,19 @@ def write_zarr(
     # Of the writes beside the store, a later export need only know that there were some.
     beside.fence, beside.announced = target.fence, lambda _: target.announced([(_MARK, "")])
     place = beside if _has_metadata(target) else target
-    _check_unused(place)
-    mark = place.get(_MARK)
-    if not (resumed := mark is not None and mark[0] == layout.digest.encode()):
-        _clear(place)
-        place.put(_MARK, layout.digest.encode())
-    yield from layout.copy_cells(place.root, resumed, pool, window)
+    documents = {*map(zarr_target.key_of, layout.documents)}
+    place.chunk_sizes = chunks = dict[str, int]()
+    yield from layout.copy_cells(place.root, _begin(place, layout.digest.encode()), pool, window)
+    _check_whole(place, chunks, documents)
     if place is beside:
         check()
         _clear(target)
-        chunks = ((key, target) for key in beside.listed() if key != _MARK)
-        yield from (0 for _ in in_order(pool, beside.copy, chunks, window))
+        yield from (0 for _ in in_order(pool, beside.copy, ((k, target) for k in chunks), window))
+        _check_whole(target, chunks, documents)
     if beside.has(_MARK):  # A late copy then finds nothing.
         _clear(beside)
         beside.delete([_MARK])
     if earlier.unended:  # Whatever has landed by the first check is undone before the second.
-        documents = {*map(zarr_target.key_of, layout.documents)}
         _check_out_of_reach(target, earlier, documents)
         yield from (0 for _ in layout.copy_cells(target.root, True, pool, window))
         _check_out_of_reach(target, earlier, documents)

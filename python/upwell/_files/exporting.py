@@ -15,7 +15,7 @@ from upwell._files.finding import has_metadata
 from upwell._files.gathering import gathered, note_hidden_coordinates
 from upwell._files.outgoing import Outgoing, standing
 from upwell._files.progress import progress_bar
-from upwell._files.sparing import Guard, files_below
+from upwell._files.sparing import Guard
 from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._runs import ShownRun, shown_runs
@@ -32,12 +32,12 @@ def _check_may_replace(target: object, replace: bool) -> None:
 
 
 def _check_path(target: Path, source: Array | Group, replace: bool) -> None:
-    if not os.path.lexists(target):
+    if not placing.is_there(target):
         return
     _check_may_replace(target, replace)
     if target.is_dir() and not has_metadata(target) and any(target.iterdir()):
         raise FileExistsError(f"{target} is a directory, but no Zarr store; move it away first")
-    Guard(source._session, str(target)).check_removable(files_below(target))
+    Guard(source._session, str(target)).check_removable(placing.files_below(target))
 
 
 def _to_path(path: Path, source: Array | Group, replace: bool) -> _Writer:

@@ -36,9 +36,10 @@ _SCALED = (
     "LowerWavePeriodLimit",
     "UpperWavePeriodLimit",
 )
+SPECTRUM_KEYS = ("directionNumber", "frequencyNumber")
 _VARIANT_KEYS = (
     "percentileValue", "quantileValue", "totalNumberOfQuantiles", "derivedForecast",
-    "probabilityType", "clusterIdentifier", "directionNumber", "frequencyNumber", "constituentType",
+    "probabilityType", "clusterIdentifier", "constituentType",
     "aerosolType", "modeNumber", "partitionNumber", "tileIndex", "tileAttribute", "attributeOfTile",
     "spatialProcessing", "statisticalProcess", "satelliteNumber", "channel",
     *(f"{part}Of{name}" for name in _SCALED for part in ("scaledValue", "scaleFactor")),
@@ -82,10 +83,14 @@ class Field(NamedTuple):
     level: tuple[float, float]  # With the bottom, if it is a layer.
     sign: int  # Of its member's perturbation, if it says. A pair may share one number.
     fits_float32: bool
+    bins: tuple[int | None, ...]  # By `SPECTRUM_KEYS`.
 
     @property
     def valid_time(self) -> int:
         return self.time + self.step
+
+    def label(self, key: str) -> Any:
+        return self.bins[SPECTRUM_KEYS.index(key)] if key in SPECTRUM_KEYS else getattr(self, key)
 
 
 def _eccodes() -> Any:
@@ -136,7 +141,8 @@ def _product(message: Any) -> str:
     if product := _PRODUCTS.get(message.get("typeOfGeneratingProcess", ktype=int)):
         return product
     mars = message.get("marsType", ktype=str)
-    return PLAIN_PRODUCT if mars in _PLAIN_MARS_TYPES or _variant(message) else str(mars)
+    is_told = _variant(message) or any(message.get(key) is not None for key in SPECTRUM_KEYS)
+    return PLAIN_PRODUCT if mars in _PLAIN_MARS_TYPES or is_told else str(mars)
 
 
 def _frame(message: Any) -> str:
@@ -225,6 +231,7 @@ def _field(place: Place, message: Any) -> Field:
         _level(message),
         _SIGNS.get(message.get("typeOfEnsembleForecast", ktype=int), 0),
         _fits_float32(message),
+        tuple(message.get(key, ktype=int) for key in SPECTRUM_KEYS),
     )
 
 
@@ -262,7 +269,6 @@ def attributes(place: Place) -> tuple[dict[str, Any], dict[str, Any]]:
         names = {"long_name": "name", "units": "units", "standard_name": "cfName"}
         names |= {f"GRIB_{key}": key for key in [*_KEPT_KEYS, *message.keys("geography")]}
         attrs = {name: message.get(key) for name, key in names.items() if key != "bitmap"}
-        attrs["GRIB_variant"] = _variant(message) or None
         attrs["GRIB_product"] = _product(message)
         attrs["GRIB_surfaces"] = _surfaces(message) or None
         level = {"long_name": message["typeOfLevel"], "units": _level_units(message)}

@@ -15,7 +15,7 @@ from upwell._array import Array
 from upwell._blocks import Box, shape_of_box
 from upwell._files import grib_messages
 from upwell._files.grib_grids import Grid
-from upwell._files.grib_messages import PLAIN_PRODUCT, Field, Kind, Place
+from upwell._files.grib_messages import PLAIN_PRODUCT, SPECTRUM_KEYS, Field, Kind, Place
 from upwell._files.source import Cells, Part, Source
 from upwell._schema import GroupSchema, Variable
 
@@ -68,6 +68,13 @@ def _by_name(fields: Sequence[Field]) -> dict[str, list[Field]]:
         if len(rest) < len(own) or (own[0].kind[2] == "accum" and len(distinct) < len(own)):
             found[name], found[f"{name}_total"] = rest, [f for f in own if not f.start]
     return found
+
+
+def _split(field: Field) -> Field:
+    """Releases before 0.8.0 made a variable of each bin of a spectrum."""
+    bins = [f"{key}{n}" for key in SPECTRUM_KEYS if (n := field.label(key)) is not None]
+    kind = field.kind._replace(variant="_".join(filter(None, [field.kind.variant, *bins])))
+    return field._replace(kind=kind, bins=(None,) * len(SPECTRUM_KEYS))
 
 
 def _only_grid(pool: Executor, variables: Mapping[str, list[Field]]) -> Grid:
@@ -206,19 +213,23 @@ class _Builder:
                 {field.level for field in fields}, reverse=fields[0].kind[1] == "isobaricInhPa"
             )
         }
+        for key in SPECTRUM_KEYS:
+            if None not in (bins := {field.label(key) for field in fields}):
+                labels[key] = sorted(bins)
         coordinates, sizes, indices = {"valid_time", *self._grid.coordinates}, {}, {}
         for key, own in labels.items():
             stem = fields[0].kind[1] if key == "level" else key
             known = "" if key in self._times else self._stored_axis(name, stem, own)
             if own:
-                coordinate, dims = self._axis(stem, own, _ATTRS.get(key, of_level), known)
+                said = of_level if key == "level" else _ATTRS.get(key, {})
+                coordinate, dims = self._axis(stem, own, said, known)
                 coordinates.add(coordinate)
                 if dims:
                     sizes[coordinate], indices[key] = len(own), {v: at for at, v in enumerate(own)}
         places: dict[tuple[int, ...], Place] = {}
         starts, spans = (np.full([*sizes.values()], np.nan) for _ in range(2))
         for field in fields:
-            index = tuple(own[getattr(field, key)] for key, own in indices.items())
+            index = tuple(own[field.label(key)] for key, own in indices.items())
             first, starts[index] = places.setdefault(index, field.place), field.start
             spans[index] = field.step - field.start
             if (
@@ -255,7 +266,10 @@ def scan(
     """`dim` is that of the steps. It stays a dimension even if it has one label."""
     if dim not in (None, *_ATTRS):
         raise ValueError(f"GRIB files are joined along one of {[*_ATTRS]}, not {dim!r}")
-    named = _by_name([*itertools.chain(*pool.map(grib_messages.fields_in, files))])
+    fields = [*itertools.chain(*pool.map(grib_messages.fields_in, files))]
+    variants = (str(array.attrs.get("GRIB_variant")) for array in stored.values())
+    is_split = any(key in variant for variant in variants for key in SPECTRUM_KEYS)
+    named = _by_name([*map(_split, fields)] if is_split else fields)
     variables = {n: own for n, own in named.items() if n not in skip and own[0].kind[0] not in skip}
     if not variables:
         raise ValueError(f"{files[0]} has no fields to import")
@@ -263,6 +277,7 @@ def scan(
     builder = _Builder(pool, fields, _only_grid(pool, variables), dim, stored)
     described = pool.map(grib_messages.attributes, [own[0].place for own in variables.values()])
     for (name, own), attrs in zip(variables.items(), described, strict=True):
+        attrs[0].update({"GRIB_variant": variant} if (variant := own[0].kind.variant) else {})
         signs = _signs(name, own)
         attrs[0].update({} if dim == "number" else signs)
         if name in stored:

@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import Executor, ThreadPoolExecutor
+from importlib.metadata import version
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -45,6 +46,16 @@ def _fingerprint(files: list[str], settings: object) -> str:
             stat = path.stat()
             hashed.update(repr((str(path), stat.st_size, stat.st_mtime_ns, stat.st_ino)).encode())
     return hashed.hexdigest()
+
+
+def _plan_digest(fingerprint: str, specs: Mapping[str, _native.ArraySpec]) -> str:
+    """Half-done work is resumed only by the same release, into the same arrays. Another may convert
+    the cells, or count the blocks, in another way."""
+    arrays = [
+        (path, s.shape, s.dims, s.dtype, s.chunks, s.fill_value, sorted(s.attributes.items()))
+        for path, s in specs.items()
+    ]
+    return hashlib.sha256(repr((fingerprint, version("upwell"), arrays)).encode()).hexdigest()
 
 
 def _scan(file: str, skip: Collection[str]) -> Source:
@@ -177,8 +188,9 @@ def import_files(
         specs = array_specs(source.schema, chunks, dim if source.schema.has(dim) else None)
         groups = group_attributes(source.schema, dim if append else None, dim)
         sizes = (math.prod(v.shape) * v.dtype.itemsize for v in source.schema.variables.values())
+        plan = _plan_digest(fingerprint, specs)
         with staging.attempt(resumable=True), progress_bar(name, sum(sizes), progress) as bar:
-            if (saved := staging.resume(fingerprint)) is None:
+            if (saved := staging.resume(plan)) is None:
                 staging.create(groups, specs)
             done, done_bytes = saved or (0, 0)
             bar.update(done_bytes)
@@ -194,7 +206,7 @@ def import_files(
                 done, done_bytes = done + len(copied), done_bytes + sum(copied)
                 bar.update(sum(copied))
                 if time.monotonic() >= save_at:
-                    staging.save(fingerprint, (done, done_bytes))
+                    staging.save(plan, (done, done_bytes))
                     save_at = time.monotonic() + SAVE_EVERY_S
             check_files()
             staging.finish()

@@ -1,20 +1,22 @@
 """Tells which instants the times of files stand for, by the rule that views and writes use."""
 
 import contextlib
+import functools
 from collections.abc import Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from upwell._exact_times import exact_spans, misread, without_drift
+from upwell._exact_times import first_notes
 from upwell._files import times
 from upwell._files.packing import SCALING, unpacked
 from upwell._files.recoding import coding
 from upwell._files.source import Part, Source, read_each
-from upwell._fills import NOT_A_TIME, has_time_units, markers
-from upwell._views.clocks import EXACT_NOTE, ROUGH_NOTE, Clock
+from upwell._fills import NOT_A_TIME, has_time_units
+from upwell._views.clocks import EXACT_NOTE, ROUGH_NOTE, Clock, Singles
 
 # Files that were appended to a series may have counted from any hour. See `Clock.roughened`.
 _EARLIER_US = [hours * 3600 * 10**6 for hours in (600, 601, 602)]
@@ -41,9 +43,9 @@ def _instants(
         c.noted(v.notes.get(ROUGH_NOTE), v.notes.get(EXACT_NOTE))
         for c, v in zip(clocks, variables, strict=True)
     ]
-    # The first may be a stored series, which was converted from files such as the others.
+    # The first may be an older release's series, which did not note that its files were floats.
     for clock, variable in zip(clocks[1:], variables[1:], strict=True):
-        if variables[0].dtype.itemsize == 8:
+        if variables[0].dtype.itemsize == 8 and EXACT_NOTE not in variables[0].notes:
             clocks[0] = clocks[0].roughened(clock.as_source(variable.dtype))
     if singles := clocks[0].rough:
         earlier = ((origin - us, unit) for origin, unit in singles for us in _EARLIER_US)
@@ -74,29 +76,29 @@ def have_same_dates(pool: Executor, files: Sequence[Source], paths: Sequence[str
     return all(own == instants[0] for own in instants)
 
 
-def exact_steps(files: Sequence[Source], parts: Sequence[Part], path: str) -> NDArray[np.bool_]:
-    """Which steps of a time never were float32. Each file has one of the `parts`."""
-
-    def is_exact(file: Source) -> bool:
-        own = file.schema.variables[path]
-        if own.dtype.kind != "f" or own.dtype.itemsize > 4:
-            return not own.notes.get(ROUGH_NOTE)
-        clock = Clock.of(coding(file, path), own.dtype)
-        return not (clock and clock.as_source(own.dtype))
-
-    return np.repeat([*map(is_exact, files)], [part.stop - part.start for part in parts])
+def singles_of(file: Source, path: str) -> Singles | None:
+    """As `Clock.rough`, for that time once it is counted in another way."""
+    own = file.schema.variables[path]
+    if own.dtype != np.float32 or not (clock := Clock.of(coding(file, path), own.dtype)):
+        return None
+    return clock.as_source(own.dtype)
 
 
-def note_exact_files(files: Sequence[Source], joined: Source) -> None:
-    """Keeps the exact times of some files from passing for the float32 ones of others."""
+def rough_steps(files: Sequence[Source], parts: Sequence[Part], path: str) -> NDArray[np.bool_]:
+    """Which steps of a time were float32. Each file has one of the `parts`."""
+    are_rough = [bool(singles_of(file, path)) for file in files]
+    return np.repeat(are_rough, [part.stop - part.start for part in parts])
+
+
+def note_floats_of(files: Sequence[Source], joined: Source) -> None:
+    """Keeps the exact times of a new dataset from ever passing for float32 ones."""
+
+    def read(path: str) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+        cells, (length,) = joined.cells[path], joined.schema.variables[path].shape
+        is_joined = cells.axis is not None
+        are_rough = rough_steps(files, cells.parts, path) if is_joined else np.ones(length, bool)
+        return cells.read((slice(0, length),)), are_rough
+
     for path, own in joined.schema.variables.items():
-        note, cells = own.notes.get(ROUGH_NOTE), joined.cells[path]
-        if not (note and cells.axis is not None and own.dims == (path.rpartition("/")[2],)):
-            continue
-        exact = exact_steps(files, cells.parts, path)
-        if exact.any() and (clock := Clock.of(own.attrs, own.dtype)):
-            clock, counts = clock.noted(note), cells.read((slice(0, own.shape[0]),))
-            missing = markers(own.attrs, own.dtype)
-            old, new = (misread(clock, counts[which], missing) for which in (~exact, exact))
-            if spans := exact_spans(clock, old, without_drift(clock, new)):
-                joined.schema.variables[path] = replace(own, notes=own.notes | {EXACT_NOTE: spans})
+        if (notes := first_notes(path, own, functools.partial(read, path))) is not own.notes:
+            joined.schema.variables[path] = replace(own, notes=notes)

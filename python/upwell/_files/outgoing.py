@@ -76,7 +76,7 @@ class Outgoing(Described):
     array: Array
     taken: tuple[Indices, ...]
     deflate: bool  # In a netCDF file.
-    blank: Indices | RangeSet  # Steps that go out as fill, as only this array has withdrawn them.
+    blank: Mapping[str, RangeSet]  # Steps that go out as fill, as the model has gone on without.
 
     @classmethod
     def of(

@@ -9,13 +9,14 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from upwell._cells import ranges
+from upwell._cells.ranges import FACTORS as FACTORS
+from upwell._cells.ranges import LIMITS as LIMITS
 from upwell._files.stored import Stored, Unpacking, cell_bytes, in_byte_order
 from upwell._fills import markers
 
-FACTORS = ("scale_factor", "add_offset")
 SCALING = (*FACTORS, "_Unsigned")
 PACKING = ("_FillValue", "missing_value", *SCALING)
-LIMITS = ("valid_min", "valid_max", "valid_range")
 
 
 class Variable(Protocol):
@@ -23,13 +24,6 @@ class Variable(Protocol):
 
     attrs: dict[str, Any]
     dtype: np.dtype[Any]
-
-
-def in_counts(attrs: Mapping[str, Any], key: str, dtype: np.dtype[Any]) -> bool:
-    """Whether a limit applies before unpacking, as CF has it. Reanalyses often give the limits of
-    packed integers as floats, in physical units."""
-    is_packed = dtype.kind in "iu" and bool(attrs.keys() & {"scale_factor", "add_offset"})
-    return np.asarray(attrs.get(key, "")).dtype.kind in ("iu" if is_packed else "iuf")
 
 
 @dataclass(frozen=True)
@@ -44,21 +38,12 @@ class Mask:
 
     @classmethod
     def of(cls, attrs: Mapping[str, Any], default_fill: Any, dtype: np.dtype[Any]) -> "Mask":
-        is_unsigned = dtype.kind == "i" and str(attrs.get("_Unsigned")).lower() == "true"
-        counts = np.dtype(dtype.str.replace("i", "u")) if is_unsigned else dtype
+        counts = ranges.counting_type(attrs, dtype)
         if dtype.kind not in "iuf":
             return cls(counts, [], [], [])
-
-        def limits(key: str) -> list[Any]:
-            declared = np.ravel(attrs[key] if in_counts(attrs, key, dtype) else [])
-            stored = declared.astype(dtype)
-            return list(stored.view(counts)) if (stored == declared).all() else []
-
         missing = list(markers(attrs, dtype).view(counts))  # They may have the other sign.
-        missing += [] if default_fill is None or is_unsigned else [default_fill]
-        both = limits("valid_range")
-        low, high = both[:1] or limits("valid_min")[:1], both[1:2] or limits("valid_max")[:1]
-        return cls(counts, missing, low, high)
+        missing += [] if default_fill is None or counts != dtype else [default_fill]
+        return cls(counts, missing, *ranges.ends(ranges.masking(attrs, dtype)))
 
     def apply(self, cells: NDArray[Any]) -> Any:
         counts = cells.view(self.counts)

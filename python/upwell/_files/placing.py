@@ -25,11 +25,32 @@ def sync(path: str | Path) -> None:
         os.close(descriptor)
 
 
+def is_there(path: Path) -> bool:
+    """Unlike `os.path.lexists`, it takes no failure for a missing name."""
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        return bool(path.lstat())
+    return False
+
+
+def walk(root: Path) -> Iterator[tuple[str, list[str], list[str]]]:
+    """Unlike `os.walk`, it takes no folder that it cannot read for an empty one."""
+
+    def fail(error: OSError) -> None:
+        if not isinstance(error, FileNotFoundError | NotADirectoryError):
+            raise error
+
+    return os.walk(root, onerror=fail)
+
+
+def files_below(folder: Path) -> Iterator[str]:
+    return (f"{at}/{name}" for at, _, names in walk(folder) for name in names)
+
+
 def sync_tree(root: Path, pool: Executor, window: int) -> None:
     """Makes a file durable, or a directory with all below it."""
     below = (
         (os.path.join(folder, name),)
-        for folder, folders, files in os.walk(root)
+        for folder, folders, files in walk(root)
         for name in (*files, *folders)
     )
     for _ in in_order(pool, sync, below, window):
@@ -42,7 +63,7 @@ def _forget_cached(root: Path) -> None:
 
     A page that could not be written stays in the cache as if it had been, and only one sync fails.
     """
-    for folder, _, files in os.walk(root):
+    for folder, _, files in walk(root):
         for name in files:
             with Path(folder, name).open("rb") as file:
                 with contextlib.suppress(OSError):  # Whoever resumes checks what is there.
@@ -64,7 +85,7 @@ def _remove(path: Path) -> None:
 def _restore(folder: Path, target: Path) -> None:
     """Undoes a replacement that stopped between its two renames."""
     old = folder / "old"
-    if os.path.lexists(old) and not os.path.lexists(target):
+    if is_there(old) and not is_there(target):
         old.rename(target)
         sync(target.parent)
 
@@ -120,7 +141,7 @@ def without_mirror(target: Path) -> Iterator[None]:
 
 def is_vacant(target: Path) -> bool:
     is_folder = target.is_dir() and not target.is_symlink()
-    return not (any(target.iterdir()) if is_folder else os.path.lexists(target))
+    return not (any(target.iterdir()) if is_folder else is_there(target))
 
 
 def exchange(first: Path, second: Path) -> bool:
@@ -135,7 +156,7 @@ def put_in_place(data: Path, target: Path, was_vacant: bool) -> None:
     folder = data.parent.parent
     if was_vacant and target.is_dir():
         target.rmdir()
-    if was_vacant or not os.path.lexists(target) or not (data.is_dir() or target.is_dir()):
+    if was_vacant or not is_there(target) or not (data.is_dir() or target.is_dir()):
         data.replace(target)
     else:
         new = data.rename(folder / "new")  # So that no run resumes from the old store.

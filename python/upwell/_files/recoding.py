@@ -16,10 +16,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from upwell._blocks import Box, shape_of_box
+from upwell._cells import ranges
 from upwell._cells.coding import CODING_KEYS, Coding, bounds_attrs
 from upwell._cells.converting import Rounding, common_text, convert
 from upwell._files import times
-from upwell._files.packing import LIMITS, PACKING, SCALING, Packing, in_counts
+from upwell._files.packing import LIMITS, PACKING, SCALING, Packing
 from upwell._files.source import Cells, Part, Source
 from upwell._files.stored import Stored
 from upwell._fills import BOUNDS_KEYS, MARKER_KEYS, counts_time, has_time_units, markers
@@ -56,6 +57,8 @@ class Share:
         obstacle = own.obstacle or "is stored in a way that the nodes cannot join with the others"
         reader = functools.partial(read, self)
         part = Part(reader, own.file, own.path, recoded=True, stored=stored, obstacle=obstacle)
+        if "dtype" not in changes:  # The cells are only moved.
+            part = part.but(default_fill=own.default_fill, in_cluster=own.in_cluster)
         return Share(replace(self.variable, **changes), Cells([part]))
 
 
@@ -100,6 +103,8 @@ def _read_as(target: Coding, share: Share, box: Box) -> NDArray[Any]:
     source = share.coding
     if target.marker is None:  # The limits stay with the cells.
         source = replace(source.with_limits({}), default_fill=None)
+    elif share.cells.parts[0].in_cluster:
+        source = source.with_limits({})
     return _read(share, box, source, target, Rounding.TYPE)
 
 
@@ -143,20 +148,26 @@ def _require_same(path: str, what: str, shares: Sequence[Share], values: Sequenc
             )
 
 
-def _plain_attrs(shares: Sequence[Share]) -> dict[str, Any]:
+def _plain_attrs(shares: Sequence[Share], dtype: np.dtype[Any]) -> dict[str, Any]:
     """The first file's attributes, less those that would be false of unpacked cells."""
-    first = shares[0].variable
-    is_scaled = any(share.variable.attrs.keys() & set(SCALING) for share in shares)
-    stale = [
-        key
-        for key in LIMITS
-        if _differ(shares, [key]) or (is_scaled and in_counts(first.attrs, key, first.dtype))
-    ]
-    return {key: value for key, value in first.attrs.items() if key not in (*PACKING, *stale)}
+    first = shares[0].coding
+    plain = Coding(dtype, {k: v for k, v in first.attrs.items() if k not in PACKING})
+    agreed = {key: limit for key, limit in first.limits.items() if not _differ(shares, [key])}
+    kinds = {(s.variable.dtype, *s.variable.attrs.keys() & SCALING): s for s in shares}
+    kept = []
+    for own in (share.coding for share in kinds.values()):
+        applied = {} if own.attrs.keys() & SCALING else own.masking_limits
+        idle = ranges.carried(own.attrs, own.dtype, plain.attrs, dtype)
+        kept.append(
+            {k: v for k, v in (applied | idle).items() if k.removeprefix("unpacked_") in agreed}
+        )
+    common = {key: limit for key, limit in kept[0].items() if all(key in own for own in kept)}
+    return dict(plain.with_limits(common).attrs)
 
 
 def _counted_anew(shares: Sequence[Share]) -> dict[str, Any]:
-    return {k: v for k, v in _plain_attrs(shares).items() if k not in (*LIMITS, "actual_range")}
+    stale = (*PACKING, *LIMITS, "actual_range")
+    return {key: value for key, value in shares[0].variable.attrs.items() if key not in stale}
 
 
 def _has_default_fill(share: Share) -> bool:
@@ -176,7 +187,7 @@ def _as_numbers(pool: Executor, shares: Sequence[Share]) -> list[Share]:
     narrower = [s for s in shares if s.variable.dtype.itemsize < dtype.itemsize]
     if has_gaps := dtype.kind in "iu" and any(pool.map(_has_default_fill, narrower)):
         dtype = np.result_type(dtype, np.float32)
-    attrs = _plain_attrs(shares)
+    attrs = _plain_attrs(shares, dtype)
     if _differ(shares, ["dtype"]):  # Only some of them are bool.
         attrs.pop("dtype", None)
     may_mask = any(share.variable.attrs.keys() & {*PACKING, *LIMITS} for share in shares)
@@ -333,11 +344,12 @@ def _read_stored(target: Coding, share: Share, box: Box) -> NDArray[Any]:
 
 
 def encoded_as(share: Share, like: Variable, default_fill: Any) -> Share:
-    """In the encoding of `like`. This, or reading it, raises ValueError if a value would change."""
+    """In the encoding of `like`, whose valid range may then have to widen. This, or reading it,
+    raises ValueError if a value would change."""
     ours, theirs = like.attrs, share.variable.attrs
     if not (counts_time(ours) and counts_time(theirs)) and ours.get("units") != theirs.get("units"):
         raise ValueError("the units differ")
-    read = functools.partial(_read_stored, Coding(like.dtype, ours, default_fill))
+    read = functools.partial(_read_stored, Coding(like.dtype, ours, default_fill).with_limits({}))
     return _transposed(share, like.dims).recoded(read, dtype=like.dtype, attrs=ours)
 
 
@@ -394,9 +406,22 @@ def _coded(share: Share, file: Source, path: str) -> Share:
     return replace(share, variable=replace(share.variable, attrs=coding(file, path)))
 
 
-def _agree(shares: Sequence[Share]) -> bool:
+def as_read(share: Share, files: Sequence[Source], path: str) -> Share:
+    """Without its limits, if they do not apply to it. The last of the files must be whole."""
+    own = share.coding
+    if not own.limits or (read := own.as_read(is_label=path in files[-1].grid)) is own:
+        return share
+    return replace(share, variable=replace(share.variable, attrs=dict(read.attrs)))
+
+
+def count_alike(shares: Sequence[Share]) -> bool:
+    """Whether equal cells of theirs have equal values, though their limits may differ."""
     types = {share.variable.dtype.newbyteorder("=") for share in shares}
-    return len(types) == 1 and not _differ(shares, (*CODING_KEYS, *LIMITS))
+    return len(types) == 1 and not _differ(shares, CODING_KEYS)
+
+
+def _agree(shares: Sequence[Share]) -> bool:
+    return count_alike(shares) and not _differ(shares, LIMITS)
 
 
 def unify(pool: Executor, files: Sequence[Source], path: str, dim: str | None) -> list[Share]:
@@ -423,18 +448,20 @@ def unify(pool: Executor, files: Sequence[Source], path: str, dim: str | None) -
         return _as_widest(path, given)
     shares = [_coded(share, file, path) for share, file in zip(given, files, strict=True)]
     bounds = {at for _, at in _bounded(files[0])}
-    kin = [  # The time comes first, since it gives the scale its origin.
-        [_coded(Share(f.schema.variables[at], f.cells[at]), f, at) for f in files]
+    kin = {  # The time comes first, since it gives the scale its origin.
+        at: [_coded(Share(f.schema.variables[at], f.cells[at]), f, at) for f in files]
         if at != path
         else shares
         for at in sorted(counted_with(files[0], path), key=lambda at: (at in bounds, at))
         if all(at in file.schema.variables for file in files)
-    ]
-    if not _are_times([*itertools.chain(*kin)]):
-        kin = [shares]
-    if all(map(_agree, kin)):
+    }
+    if not _are_times([*itertools.chain(*kin.values())]):
+        kin = {path: shares}
+    if all(map(_agree, kin.values())):
         return given
-    if _are_times(scaled := [*itertools.chain(*kin)]):
+    kin = {at: [as_read(share, files, at) for share in own] for at, own in kin.items()}
+    shares = kin[path]
+    if _are_times(scaled := [*itertools.chain(*kin.values())]):
         return _as_times(pool, path, shares, scaled)
     attrs = [share.variable.attrs for share in shares]
     units = [times.duration_units(own) for own in attrs]

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from upwell import _ragged
 from upwell._catalog import parent_of
-from upwell._files.instants import float_instants, have_same_dates, note_exact_files
+from upwell._files.instants import float_instants, have_same_dates, note_floats_of
 from upwell._files.labels import grid_variables
 from upwell._files.packing import unpacked
 from upwell._files.recoding import Share, coding, counted_with, unify
@@ -364,7 +364,7 @@ def _series(pool: Executor, files: Sequence[Source], dim: str | None, sort: bool
     pinned = _pinned(files, dim)
     if sort:
         files = _by_labels(pool, files, dim) or sorted(files, key=lambda f: _natural(f.file))
-    note_exact_files(files, joined := _concatenate(pool, files, dim, pinned))
+    note_floats_of(files, joined := _concatenate(pool, files, dim, pinned))
     return joined
 
 

@@ -1,6 +1,7 @@
 """What an import reads: a schema, and where each variable's cells lie."""
 
 import bisect
+import functools
 import hashlib
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from concurrent.futures import Executor
@@ -11,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, shape_of_box
+from upwell._files.labels import grid_variables
 from upwell._files.stored import Stored, Unattachable
 from upwell._schema import Schema
 from upwell.errors import Error
@@ -32,6 +34,7 @@ class Part:
     obstacle: str = ""  # Why they cannot.
     signature: Hashable = None  # Parts that have the same one, other than None, have equal cells.
     held: bool = False  # Whether `reader` has the cells in memory.
+    in_cluster: bool = False  # Whether it reads a stored array, whose cells must keep their values.
 
     def but(self, **changes: Any) -> "Part":
         """As `dataclasses.replace`, in a tenth of the time. A series has parts by the 100,000."""
@@ -111,3 +114,8 @@ class Source:
     schema: Schema = field(default_factory=lambda: Schema({}, {}))
     cells: dict[str, Cells] = field(default_factory=dict)
     is_store: bool = False  # Whether it is one Zarr store, which may grow.
+
+    @functools.cached_property
+    def grid(self) -> set[str]:
+        """Its variables that say where cells lie. Ask only once the schema is whole."""
+        return grid_variables(self.schema)

@@ -20,10 +20,6 @@ _OF_ANOTHER_COPY = re.compile(rf"/{re.escape(MIRROR_FOLDER)}/|(^|/)snapshots/[0-
 _NAMES_PER_REQUEST = 1024
 
 
-def files_below(folder: Path) -> Iterator[str]:
-    return (f"{at}/{name}" for at, _, names in os.walk(folder) for name in names)
-
-
 def _spellings(name: str) -> set[str]:
     """The nodes may lack this machine's links. A name that ends in "/" is written through."""
     if name.startswith(BUCKET_SCHEME):

@@ -23,6 +23,7 @@ from zarr.storage import LocalStore, MemoryStore, StorePath
 from upwell import _attributes
 from upwell._blocks import Box, all_fill, in_order
 from upwell._catalog import Contents, parent_of
+from upwell._cells import ranges
 from upwell._files import text_markers
 from upwell._files.outgoing import Described, Outgoing, digest_of, plain
 from upwell._files.packing import PACKING, unpacked
@@ -65,12 +66,8 @@ def float_counts(attrs: Mapping[str, Any], cells: NDArray[Any]) -> NDArray[Any]:
 
 def _float_count_attrs(source: Described) -> dict[str, Any]:
     attrs = source.attrs
-    sign = {key: attrs[key] for key in ("_Unsigned",) if key in attrs}
-    for key in ("valid_min", "valid_max", "valid_range") if sign else ():
-        if key in attrs and (limits := np.asarray(attrs[key])).dtype == source.dtype:
-            attrs[key] = unpacked(sign, limits)
     kept = {k: v for k, v in attrs.items() if k not in ("missing_value", "_Unsigned")}
-    return kept | {"_FillValue": np.nan}
+    return ranges.for_floats(attrs, source.dtype, kept, np.dtype("f4")) | {"_FillValue": np.nan}
 
 
 def _attrs(attrs: dict[str, Any], dtype: np.dtype[Any]) -> dict[str, Any]:

@@ -43,7 +43,7 @@ class _ArrayCopy:
 
     def _cells(self, box: Box) -> NDArray[Any]:
         taken = tuple(map(indices, overlap(self._shown.region, region_of(box))))
-        source = Outgoing(self._spec, self._array, taken, False, ())
+        source = Outgoing(self._spec, self._array, taken, False, {})
         whole = (slice(None),) * len(taken)
         found = self._encode(source.read(whole) if all(taken) else np.empty(0, source.dtype))
         if found.shape == shape_of_box(box):

@@ -85,7 +85,8 @@ class Directory:
 
     def listed(self, folder: str = "") -> Iterator[str]:
         leftovers = self._leftovers()
-        for path in (self.path / folder).rglob("*"):
+        below = placing.walk(self.path / folder)
+        for path in (Path(at, name) for at, folders, files in below for name in (*folders, *files)):
             if (path.is_symlink() or not path.is_dir()) and path not in leftovers:
                 yield str(path.relative_to(self.path))
 

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from upwell import _attributes, _native
+from upwell._cells import ranges
 from upwell._files import zarr_target
 from upwell._files.outgoing import Described
 from upwell._files.packing import unpacked
@@ -16,7 +17,6 @@ from upwell._mirror.ledger import digest_of
 
 MARKED = "+"  # Ends the coding of an array that has been given a marker for its gaps.
 _BLANKS = {"S": b"", "U": "", "M": "NaT", "m": "NaT"}
-_LIMITS = {"valid_min", "valid_max", "valid_range"}
 
 
 def _with_marker(source: Described) -> Described:
@@ -29,13 +29,11 @@ def _with_marker(source: Described) -> Described:
         fill = dtype.type(np.iinfo(dtype).min or np.iinfo(dtype).max)
         attrs["_FillValue"] = fill
     elif dtype.kind in "iub":
-        for key in attrs.keys() & _LIMITS:
-            if (limits := np.asarray(attrs[key])).dtype == dtype:
-                attrs[key] = _with_sign(source, limits)[()]
-        attrs.pop("_Unsigned", None)
+        dtype = np.promote_types(dtype, np.float32)
+        signless = {key: value for key, value in attrs.items() if key != "_Unsigned"}
+        attrs = ranges.for_floats(attrs, source.dtype, signless, dtype)
         if attrs.get("dtype") == "bool":  # xarray would make True of NaN.
             del attrs["dtype"]
-        dtype = np.promote_types(dtype, np.float32)
     spec.dtype = source.spec.dtype if dtype == source.dtype else dtype.name
     spec.fill_value, spec.scalar = np.array(fill, dtype).tobytes(), source.spec.scalar
     notes = {key: note for key in ("dims", "text") if (note := source.note(key)) is not None}

@@ -17,12 +17,11 @@ from zarr.storage import StorePath
 from upwell._extras import from_extra
 from upwell._files import placing, repositories, zarr_target
 from upwell._files.repositories import BRANCH
-from upwell._files.sparing import files_below
 from upwell._mirror.copying import copy_cells, working_document
 from upwell._mirror.directory import Directory
 from upwell._mirror.ledger import Book, Ledger, Place
 from upwell._mirror.planning import Documents, Plan
-from upwell._mirror.tip_file import LASTING_FOLDERS, TipFile
+from upwell._mirror.tip_file import LASTING_FOLDERS, TIP_KEYS, TipFile
 from upwell._session import Session
 
 with from_extra("icechunk"):
@@ -33,9 +32,14 @@ VERSION_KEY = "upwell_version"  # In a commit's metadata. It has every change up
 MANIFEST_LENGTH_CHUNKS = 64
 
 
+def _exists(place: Place) -> bool:
+    return any(map(place.get, TIP_KEYS.values()))
+
+
 def _create(place: Place) -> None:
     """Icechunk makes a repository only in an empty place, but the ledger must be there first. So
-    this copies in an empty one, with the file last that makes it a repository."""
+    this copies in an empty one, with the file last that makes it a repository. It replaces no
+    file, so a repository that was only thought to be missing stays as it is."""
     steps = {icechunk.ManifestSplitDimCondition.Axis(0): MANIFEST_LENGTH_CHUNKS}
     splits: Any = {icechunk.ManifestSplitCondition.AnyArray(): steps}
     manifest = icechunk.ManifestConfig(splitting=icechunk.ManifestSplittingConfig.from_dict(splits))
@@ -44,7 +48,7 @@ def _create(place: Place) -> None:
         icechunk.Repository.create(storage, icechunk.RepositoryConfig(manifest=manifest))
         keys = (str(file.relative_to(folder)) for file in Path(folder).rglob("*") if file.is_file())
         for key in sorted(keys, key=lambda key: key.startswith(("refs/", "repo"))):
-            place.put(key, Path(folder, key).read_bytes())
+            place.swap(key, None, Path(folder, key).read_bytes())
             place.settle()
 
 
@@ -94,11 +98,15 @@ class IcechunkRepository:
             with repositories.errors(self._address):
                 self._checked_tip(repositories.opened(self._address), ledger.commit)
 
+    def documents(self) -> Documents:
+        """No reader applies those of one commit to the chunks of another."""
+        return {}
+
     def surveyed(self, ledger: Ledger) -> Ledger:
         """For a recheck. Of a commit that the ledger does not describe, nothing stays."""
         self.check(Ledger())
         with repositories.errors(self._address), ThreadPoolExecutor(1) as pool:
-            if not icechunk.Repository.exists(repositories.storage(self._address)):
+            if not _exists(self._place):
                 return Ledger()
             tip = repositories.opened(self._address).readonly_session(BRANCH)
             if tip.snapshot_id == ledger.commit:
@@ -115,7 +123,7 @@ class IcechunkRepository:
 
         def files() -> set[str]:
             folders = (Path(self._address, name) for name in LASTING_FOLDERS)
-            found = (file for folder in folders for file in files_below(folder))
+            found = (file for folder in folders for file in placing.files_below(folder))
             return {file for file in found if "#" not in os.path.basename(file)}  # Not temporary.
 
         def commit(draft: Any, version: int) -> str:
@@ -136,7 +144,7 @@ class IcechunkRepository:
     def update(self, session: Session, plan: Plan, book: Book, pool: Executor, window: int) -> int:
         assert plan.after.since
         with repositories.errors(self._address), contextlib.ExitStack() as stack:
-            if not icechunk.Repository.exists(repositories.storage(self._address)):
+            if not _exists(self._place):
                 book.store(plan.during.doubted(), finished=False)
                 _create(self._place)
             repository, commit = stack.enter_context(self._writable(pool))

@@ -3,11 +3,12 @@
 import contextlib
 import dataclasses
 import functools
+import itertools
 import logging
 import math
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn
 
@@ -23,8 +24,9 @@ from upwell._interrupts import threads
 from upwell._mirror.directory import Directory
 from upwell._mirror.forms import Form
 from upwell._mirror.ledger import CLAIM_KEY, FOLDER, Book, Ledger, Place
+from upwell._mirror.pinning import Pins
 from upwell._mirror.plain_zarr import PlainZarr
-from upwell._mirror.planning import Plan, kept_arrays
+from upwell._mirror.planning import Documents, Plan, kept_arrays
 from upwell._mirror.showing import Showing
 from upwell._mirror.strays import Boxes, swept
 from upwell._mirror.texts import Texts
@@ -39,6 +41,7 @@ DEFAULT_WORKERS = 16
 LEAST_PAUSE_S = 0.25
 LONGEST_RETRY_PAUSE_S = 8.0
 STRAYS_PAUSE_S = 60.0  # An idle follower looks for them so often, if any may still land.
+MAX_ROUNDS = 4  # Of one update, while it changes objects that a late put could replace.
 
 _log = logging.getLogger("upwell.mirror")
 
@@ -70,7 +73,13 @@ class Mirror:
         self._quiet_at = 0  # A version at which there was nothing to do.
 
     def _plan(
-        self, session: Session, root: Contents, old: Ledger, now: _native.LogPlace, doubted: Boxes
+        self,
+        session: Session,
+        root: Contents,
+        old: Ledger,
+        now: _native.LogPlace,
+        doubted: Boxes,
+        shown: Callable[[], Documents] = dict,
     ) -> Plan:
         """`now` must have been taken before `root` was listed."""
         if root.lone:
@@ -94,7 +103,7 @@ class Mirror:
         stale = {
             id_: [*written.get(id_, ()), *doubted.get(id_, ())] for id_ in {*written, *doubted}
         }
-        return Plan(showing, old, now, stale)
+        return Plan(showing, old, now, stale, functools.cache(shown))
 
     @contextlib.contextmanager
     def _claimed(self) -> Iterator[None]:
@@ -140,10 +149,24 @@ class Mirror:
     def _update(self, recheck: bool) -> Plan:
         old = self._target.surveyed(self._book.load()) if recheck else self._book.load()
         self._target.check(old)
-        strays, doubted = None, Boxes()
-        if self._bucket:
-            strays = Announcements(self._bucket)
-            old, doubted = swept(self._bucket, old, strays.writes)
+        if not (bucket := self._bucket):
+            return self._bring_up(old, {}, recheck)
+        strays = Announcements(bucket)
+        pins = Pins(bucket, itertools.chain(*strays.unended.values()))
+        sweep = functools.partial(swept, bucket, writes=strays.writes, fill_of=pins.fill_of)
+        if recheck:
+            plan = self._bring_up(*sweep(old, keeps_fill=False), recheck)
+        else:
+            tags = pins.pinned(old)
+            for _ in range(MAX_ROUNDS):
+                plan = self._bring_up(*sweep(old, keeps_fill=True), recheck)
+                if tags == (tags := pins.pinned(old := plan.after)):
+                    break
+        strays.forget(unended_too=recheck)
+        self._strays_due_s = time.monotonic() + STRAYS_PAUSE_S if strays.unended else math.inf
+        return plan
+
+    def _bring_up(self, old: Ledger, doubted: Boxes, recheck: bool) -> Plan:
         now = _native.log_place(self._session.client)
         group = Group(self._session, Contents.fetch(self._session, self._name, 0).ref)
         with gathered(group) as (session, root), threads(self._workers) as pool:
@@ -151,13 +174,11 @@ class Mirror:
                 self._check_still_readable(root, old)
             if not old.since:
                 note_hidden_coordinates(self._session, root)
-            if not (plan := self._plan(session, root, old, now, doubted)).is_empty():
+            plan = self._plan(session, root, old, now, doubted, self._target.documents)
+            if not plan.is_empty():
                 self._guard.check_sources(plan.touches)
                 count = self._target.update(session, plan, self._book, pool, 2 * self._workers)
                 _log.info("version %d is in %s; %d chunks changed", now.version, self._place, count)
-        if strays:
-            strays.forget(unended_too=recheck)
-            self._strays_due_s = time.monotonic() + STRAYS_PAUSE_S if strays.unended else math.inf
         return plan
 
     def update(self, recheck: bool = False) -> Plan:

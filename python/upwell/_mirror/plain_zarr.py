@@ -38,14 +38,17 @@ class PlainZarr:
             arrays[path] = replace(entry, used=used)
         return replace(ledger.doubted(), arrays=arrays)
 
-    def _attrs(self) -> dict[str, Any]:
+    def documents(self) -> Documents:
         """Those that the store shows now, by path."""
         try:
             top = json.loads((self._place.get(zarr_target.key_of("")) or [b""])[0])
             nodes = top["consolidated_metadata"]["metadata"] | {"": top}
-            return {path: node["attributes"] for path, node in nodes.items()}
+            return {path: node for path, node in nodes.items() if "attributes" in node}
         except (ValueError, TypeError, LookupError):  # It is missing or damaged, and shows none.
             return {}
+
+    def _attrs(self) -> dict[str, Any]:
+        return {path: node["attributes"] for path, node in self.documents().items()}
 
     def _show(self, documents: Documents, pool: Executor) -> None:
         for batch in zarr_target.inner_first(documents):

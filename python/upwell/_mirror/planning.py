@@ -32,7 +32,8 @@ def kept_arrays(showing: Showing, old: Ledger) -> dict[str, Entry]:
 
 
 class Plan:
-    """`written` has the boxes of the kept arrays that were written since the ledger's place."""
+    """`written` has the boxes of the kept arrays that were written since the ledger's place.
+    `shown_now` gives the documents that a reader may have open."""
 
     def __init__(
         self,
@@ -40,15 +41,16 @@ class Plan:
         old: Ledger,
         now: _native.LogPlace,
         written: Mapping[int, Sequence[Sequence[_native.Range]]],
+        shown_now: Callable[[], Documents],
     ) -> None:
         self.showing, self.old, self.kept = showing, old, kept_arrays(showing, old)
         self.work: dict[str, list[Region]] = {}  # The cells to look at, by array.
         during, after = {}, {}
         for path, shown in showing.arrays.items():
             nothing: Region = [_native.RangeSet() for _ in shown.shape]
-            entry = self.kept.get(path) or Entry(
-                shown.info.id, shown.form.coding, shown.fitting_chunks(), [], nothing, nothing
-            )
+            if not (entry := self.kept.get(path)):
+                chunks = shown.chunks_after(shown_now().get(path) if path in old.arrays else None)
+                entry = Entry(shown.info.id, shown.form.coding, chunks, [], nothing, nothing)
             sure, used = overlap(entry.sure, shown.region), hull(entry.used, shown.region)
             during[path] = replace(entry, sure=sure, used=used)
             after[path] = replace(entry, shape=shown.shape, sure=shown.region, used=shown.region)

@@ -10,6 +10,7 @@ import numpy as np
 from upwell import _native
 from upwell._blocks import grown
 from upwell._catalog import Contents, parent_of
+from upwell._cells.coding import CODING_KEYS
 from upwell._files import zarr_target
 from upwell._fills import fill_means_missing
 from upwell._mirror.forms import MARKED, Form
@@ -22,6 +23,11 @@ from upwell._spec import dims_of
 MISSING_KEY = "upwell_missing_steps"
 # A chunk is put again for each step that it gains, which costs little up to this size.
 SHARED_CHUNK_BYTES = 64 << 10
+MAX_SIZES = 16  # Of the chunks of arrays that replace each other.
+
+
+def _meaning(document: Mapping[str, Any]) -> list[Any]:
+    return [document["data_type"], *map(document["attributes"].get, CODING_KEYS)]
 
 
 @dataclass(frozen=True)
@@ -45,6 +51,25 @@ class Shown:
         chunks = grown(unit, [*map(max, unit, step)], cell_bytes, math.prod(own) * cell_bytes)
         most = SHARED_CHUNK_BYTES // (math.prod(chunks) * cell_bytes)
         return [*chunks[:axis], max(1, min(own[axis], most)), *chunks[axis + 1 :]]
+
+    def chunks_after(self, old: Mapping[str, Any] | None) -> list[int]:
+        """For an array that takes the keys of that one. If a reader of the old one would misread
+        its cells, its chunks get another size, so that such a reader fails."""
+        chunks, form = [*self.fitting_chunks()], self.form.document
+        if not old or old["node_type"] != "array" or self.info.spec.scalar:
+            return chunks
+        theirs = old["chunk_grid"]["configuration"]["chunk_shape"]
+        whole = [at for at, n in enumerate(chunks) if n >= self.shape[at] and at not in self.runs]
+        axis, is_alike = (whole or range(len(chunks)))[-1], _meaning(old) == _meaning(form)
+        sizes = range(chunks[axis], chunks[axis] + MAX_SIZES) if whole or not is_alike else ()
+        if len(theirs) == len(chunks) and theirs[axis] in sizes:
+            chunks[axis] = theirs[axis]  # So that no size comes round again soon.
+        if is_alike:
+            chunks[axis] += chunks != theirs and math.prod(chunks) == math.prod(theirs)
+            return chunks
+        while math.log2(math.prod(chunks) / math.prod(theirs)).is_integer():  # As types differ.
+            chunks[axis] += 1
+        return chunks
 
     def document(
         self, shape: list[int], region: Region, chunks: list[int], attrs: Any = None

@@ -41,7 +41,7 @@ class Texts:
             if found[info.id][0] != facts or written.get(info.id):
                 array, taken = Array(session, session.open_array(info)), map(indices, shown.region)
                 source = Outgoing(
-                    info.spec, array, () if info.spec.scalar else (*taken,), False, ()
+                    info.spec, array, () if info.spec.scalar else (*taken,), False, {}
                 )
                 found[info.id] = facts, text_markers.needs_decoding(path, source, described)
         self._version, self._known = version, found

@@ -14,13 +14,12 @@ from pathlib import Path
 
 from upwell._files import placing
 from upwell._files.repositories import BRANCH
-from upwell._files.sparing import files_below
 from upwell._mirror.directory import Directory
 from upwell._mirror.ledger import FOLDER
 
 # Icechunk writes no file in these twice.
 LASTING_FOLDERS = ("chunks", "manifests", "snapshots", "transactions")
-_KEYS = {1: f"refs/branch.{BRANCH}/ref.json", 2: "repo"}  # By the version of its format.
+TIP_KEYS = {1: f"refs/branch.{BRANCH}/ref.json", 2: "repo"}  # By the version of its format.
 
 
 def _digest(data: bytes) -> str:
@@ -35,7 +34,7 @@ class TipFile:
         self._place, self._folder = place, place.path / FOLDER
 
     def _format(self) -> int:
-        return 2 if (self._place.path / _KEYS[2]).exists() else 1
+        return 2 if (self._place.path / TIP_KEYS[2]).exists() else 1
 
     @contextlib.contextmanager
     def staged(self) -> Iterator[Path]:
@@ -50,7 +49,7 @@ class TipFile:
             yield Path(stage)
 
     def copy_to(self, stage: Path) -> bytes:
-        key = _KEYS[self._format()]
+        key = TIP_KEYS[self._format()]
         (stage / key).parent.mkdir(parents=True, exist_ok=True)
         (stage / key).unlink(missing_ok=True)  # A backup may be a link to it.
         (stage / key).write_bytes(found := (self._place.path / key).read_bytes())
@@ -59,9 +58,11 @@ class TipFile:
     def replace(self, expected: bytes, stage: Path) -> bool:
         """Gives it the stage's content, durably, unless it no longer has the expected one."""
         version = self._format()
-        tip, new = self._place.path / _KEYS[version], (stage / _KEYS[version]).read_bytes()
-        for backup in map(Path, files_below(stage)):  # The second format names these in its log.
-            if (key := str(backup.relative_to(stage))) != _KEYS[
+        tip, new = self._place.path / TIP_KEYS[version], (stage / TIP_KEYS[version]).read_bytes()
+        for backup in map(
+            Path, placing.files_below(stage)
+        ):  # The second format names these in its log.
+            if (key := str(backup.relative_to(stage))) != TIP_KEYS[
                 version
             ] and not backup.is_symlink():
                 self._place.put(key, backup.read_bytes())
@@ -80,7 +81,7 @@ class TipFile:
         """Ends any swap, also that of a run which was killed."""
         for slot in self._folder.glob("*.tip"):
             version, expected, new = slot.stem.split("-")
-            tip = self._place.path / _KEYS[int(version)]
+            tip = self._place.path / TIP_KEYS[int(version)]
             with self._place.fence():
                 _put_spare(slot, tip)
                 own, taken = tip.read_bytes(), slot.read_bytes()

@@ -30,6 +30,10 @@ class Outdated(Dropped):
         self.successor = successor
 
 
+class OpenAgain(Dropped):
+    """The client must forget the lengths that it has seen."""
+
+
 @dataclass(frozen=True)
 class Address:
     protocol: str

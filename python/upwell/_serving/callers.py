@@ -6,8 +6,10 @@ Nothing here remembers rights or cells, so the nodes judge every request. All is
 import functools
 import re
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
+from upwell import _native
 from upwell._array import Array
 from upwell._session import Endpoint, Session
 from upwell.errors import NotFound, PermissionDenied
@@ -24,6 +26,34 @@ class UnknownCaller(PermissionDenied):
     """The token is not one of the cluster's."""
 
 
+def _is_hidden(name: str) -> bool:
+    return "/." in f"/{name}"
+
+
+@dataclass(frozen=True)
+class CallerSession(Session):
+    """Has the rights of one token, but lists no name with a part that begins with a dot."""
+
+    def list(
+        self, name: str, levels: int | None = None, *, missing_ok: bool = True
+    ) -> _native.Listing:
+        listing = super().list(name, levels, missing_ok=missing_ok)
+        if _is_hidden(listing.name or _native.plain_name(name)):
+            if missing_ok:
+                return _native.Listing()
+            raise NotFound("names that begin with a dot are not served")
+        if listing.lacks_moved and levels == 0:  # What is kept of a snapshot is checked by this.
+            raise PermissionDenied(
+                f"{listing.name!r} has been moved out of your reach since this snapshot"
+            )
+        groups, arrays = listing.groups, listing.arrays
+        if len(shown := [a for a in arrays if not _is_hidden(a.spec.name)]) < len(arrays):
+            listing.arrays = shown
+        if any(map(_is_hidden, groups)):
+            listing.groups = {path: own for path, own in groups.items() if not _is_hidden(path)}
+        return listing
+
+
 @functools.lru_cache(MAX_CALLERS)
 def session_for(endpoint: Endpoint, token: str) -> Session:
     if not re.fullmatch(r"[ -~]{1,1024}", token):
@@ -32,7 +62,7 @@ def session_for(endpoint: Endpoint, token: str) -> Session:
         client = endpoint.connect(token)
     except PermissionDenied as error:
         raise UnknownCaller("the cluster does not know this token, or it was revoked") from error
-    return Session(endpoint, client, read_only=True)
+    return CallerSession(endpoint, client, read_only=True)
 
 
 @functools.lru_cache(MAX_SNAPSHOTS)

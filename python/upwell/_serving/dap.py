@@ -15,7 +15,7 @@ from upwell import _attributes, _native
 from upwell._blocks import boxes, grown
 from upwell._files.gathering import gather
 from upwell._files.outgoing import unlimited_dims
-from upwell._serving.addresses import Outdated
+from upwell._serving.addresses import OpenAgain, Outdated
 from upwell._serving.callers import shared_handle
 from upwell._serving.dap_types import (
     MAX_CELLS,
@@ -100,9 +100,18 @@ class _Dataset:
         self._needs_lengths = False
         if self.address.path.endswith(".dods"):
             self._needs_lengths = is_netcdf(query.agent)
-            if query.cookie.startswith(self._own_tag):
-                pairs = re.findall(r"-([0-9a-f]{8})([0-9]{1,18})", query.cookie)
-                self._opened = {tag: int(length) for tag, length in pairs}
+            self._opened = self._lengths_in(query.cookie)
+
+    def _lengths_in(self, cookie: str) -> dict[str, int]:
+        pairs = re.findall(r"-([0-9a-f]{8})([0-9]{1,18})", cookie)
+        return {tag: int(length) for tag, length in pairs if cookie.startswith(self._own_tag)}
+
+    def check_was_not_empty(self) -> None:
+        """netCDF's client asks for the .dds twice as it opens. It then gives zeros for a variable
+        that was empty only the first time."""
+        before, now = self._lengths_in(self.query.cookie), self._lengths_in(self.cookie())
+        if any(now.get(tag) for tag, length in before.items() if not length):
+            raise OpenAgain(f"{self.root.name!r} has just gained its first step, so open it again")
 
     def cookie(self) -> str:
         """Axes that differ from their namesakes, as unnamed ones may, have entries of their own.
@@ -338,6 +347,8 @@ def answer(query: Query) -> Reply:
     note_opened(query, map(dataset.shown, dataset.variables.values()))
     if request == "das":
         return Reply(PLAIN_TEXT, [dataset.attributes()])
+    if is_netcdf(query.agent):
+        dataset.check_was_not_empty()
     text = dataset.structure(dataset.select(query.constraint))
     return Reply(PLAIN_TEXT, [text], cookie=dataset.cookie())
 

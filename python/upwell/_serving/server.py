@@ -27,7 +27,7 @@ from upwell._serving import (
     versions,
     zarr_store,
 )
-from upwell._serving.addresses import MAP_PROTOCOLS, Address, Outdated
+from upwell._serving.addresses import MAP_PROTOCOLS, Address, OpenAgain, Outdated
 from upwell._serving.dap_types import is_netcdf
 from upwell._serving.views import PLAIN_TEXT, Query, Reply
 from upwell._session import Endpoint, Session
@@ -168,7 +168,10 @@ def _failure(
             status, body = 200, zarr_store.NOT_A_CHUNK
     # Of a failure, most Python clients show only this line.
     reason = f"Gone, open {error.successor}" if isinstance(error, Outdated) else None
-    return web.Response(status=status, reason=reason, body=body, headers=headers)
+    response = web.Response(status=status, reason=reason, body=body, headers=headers)
+    if isinstance(error, OpenAgain):
+        response.del_cookie(_COOKIE)
+    return response
 
 
 class _Server:

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from upwell._cells import ranges
 from upwell._cells.coding import Coding
 from upwell._files import netcdf_source, packing
 from upwell._files.outgoing import Described
@@ -56,8 +57,8 @@ class Unpacked(Described):
         attrs, stored = dict(self._packed), super().dtype
         if not self.is_packed:
             return attrs | ({"_FillValue": stored.type(self.marker)} if self._gains_marker else {})
-        applied = [key for key in packing.LIMITS if packing.in_counts(attrs, key, stored)]
-        kept = {k: v for k, v in attrs.items() if k not in (*packing.PACKING, *applied)}
+        kept = {k: v for k, v in attrs.items() if k not in (*packing.PACKING, *packing.LIMITS)}
+        kept |= ranges.carried(attrs, stored, kept, self.dtype)
         return kept | {"_FillValue": self.dtype.type(self.marker)}
 
     @property
@@ -66,7 +67,8 @@ class Unpacked(Described):
 
     @functools.cached_property
     def coding(self) -> Coding:
-        return Coding(super().dtype, self._packed, self.default_fill).without_leftovers()
+        own = Coding(super().dtype, self._packed, self.default_fill)
+        return own.as_read(is_label=self.spec.dims == [self.spec.name.rpartition("/")[2]])
 
     def masked(self, cells: NDArray[Any]) -> Masked:
         """Their values, for a reply that has no attributes to tell the missing ones by."""

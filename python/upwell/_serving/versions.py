@@ -243,8 +243,7 @@ def index(query: Query) -> Reply:
     group, lines = Contents.fetch(query.session, query.address.dataset, levels=1), []
     zarr, dap, gdal = (replace(query.address, protocol=kind) for kind in ("zarr", "dap", "gdal"))
     for name in sorted([*group.groups, *group.arrays]):
-        if (path := group.name if group.lone else join(group.name, name)).startswith("."):
-            continue
+        path = group.name if group.lone else join(group.name, name)
         with contextlib.suppress(NotFound):  # It has gone meanwhile.
             found = fetch_dated(query.session, path)
             window = replace(dap, published=True, first=0)

@@ -26,7 +26,7 @@ from upwell import _attributes, _native
 from upwell._catalog import Contents, join
 from upwell._files import zarr_target
 from upwell._files.outgoing import plain
-from upwell._fills import fill_of
+from upwell._fills import fill_of, markers
 from upwell._serving.callers import shared_handle
 from upwell._serving.recalling import with_one_listing
 from upwell._serving.unpacking import Unpacked
@@ -104,11 +104,14 @@ class _Form:
 
     @functools.cached_property
     def version_2(self) -> tuple[Any, Any]:
-        """Here xarray masks the cells that equal the fill, so that is the _FillValue or nothing."""
+        """Here xarray masks the cells that equal the fill, so that is a marker or nothing. GDAL
+        knows no other."""
         attrs, dtype = dict(self.settings["attributes"]), self.settings["dtype"]
         fill = self.settings["fill_value"]
         if "_FillValue" in attrs:
             fill = _from_json(attrs.pop("_FillValue"))
+        elif self.source.dtype.kind in "iuf" and (declared := markers(attrs, dtype)).size:
+            fill = declared[0] if "_Unsigned" not in attrs else None
         elif self.source.dtype.kind != "f" or fill == fill:
             fill = None
         if (dims := self.settings["dimension_names"]) or not shape_of(self.source.spec):
@@ -318,8 +321,9 @@ def _cells(
     # It may have been withdrawn and written again meanwhile.
     now = query.listed(Contents.fetch, node.name, 0)
     _shown_chunk(query, now, _steps_beside(query, now), position)
-    stale = {step for one in (info, *now.arrays.values()) for step in _native.stale_steps(one)}
-    return blank(cells, info.spec, taken, [*stale])
+    for one in (info, *now.arrays.values()):
+        blank(cells, info.spec, taken, _native.stale_steps(one))
+    return cells
 
 
 def _chunk(query: Query) -> tuple[Any, str]:

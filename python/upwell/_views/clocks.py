@@ -25,6 +25,7 @@ UNITS = {3600 * SECOND_NS: "hours", SECOND_NS: "seconds", 1000: "microseconds", 
 ROUGH_NOTE = "rough"
 EXACT_NOTE = "exact"
 ROUGH_ENCODING = "upwell_rough"  # Has `Clock.rough` in an opened variable.
+EXACT_ENCODING = "upwell_exact"  # Has `Clock.exact` there, in seconds from 1970.
 MAX_SINGLES = 128  # Beyond that, the earliest are forgotten.
 
 
@@ -83,11 +84,16 @@ class Clock:
         return None if self.rough is None else pairs
 
     def noted(self, note: Any, exact: Any = None) -> "Clock":
-        if not isinstance(note, list):
-            return self
-        own = self.origin_ns // MICROSECOND_NS
         clock = replace(self, exact=tuple(map(tuple, exact))) if exact else self
+        if not isinstance(note, list):
+            return clock
+        own = self.origin_ns // MICROSECOND_NS
         return clock.roughened(tuple((own + round(s * 1e6), round(unit * 1e6)) for s, unit in note))
+
+    def moved(self, spans: Any, sign: int) -> tuple[tuple[float, float], ...]:
+        """Spans of seconds from its origin as from 1970, or with the `sign` -1 the other way."""
+        origin_s = sign * self.origin_ns / SECOND_NS
+        return tuple((start + origin_s, end + origin_s) for start, end in spans)
 
     def seconds(self, counts: NDArray[Any]) -> NDArray[np.float64]:
         return np.asarray(counts.astype(float) * (self.unit_ns / SECOND_NS))
@@ -95,6 +101,9 @@ class Clock:
     def are_exact(self, counts: NDArray[Any]) -> NDArray[np.bool_]:
         edges = np.ravel(self.exact)
         return np.asarray(np.searchsorted(edges, self.seconds(counts)) % 2 == 1)
+
+    def were_singles(self, counts: NDArray[Any]) -> NDArray[np.bool_]:
+        return ~self.are_exact(counts) & bool(self.rough)
 
     @property
     def tick_ns(self) -> int:

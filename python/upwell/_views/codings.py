@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from upwell import _attributes, _meanings, _native
 from upwell._cells import coding as cells_coding
+from upwell._cells import ranges
 from upwell._cells.converting import common_text, convert
 from upwell._cells.limits import widest
 from upwell._files import packing
@@ -100,9 +101,7 @@ class Coding:
 
     @functools.cached_property
     def cells(self) -> cells_coding.Coding:
-        """A time counts wherever it lies, since earlier releases left its limits in other units."""
-        own = cells_coding.Coding(np.dtype(self.dtype), self.attrs).without_leftovers()
-        return own.with_limits({}) if self.holds_times else own
+        return cells_coding.Coding(np.dtype(self.dtype), self.attrs).as_read(is_label=False)
 
     def missing_cell(self) -> Any:
         """One that all readers take for "no value", or None."""
@@ -115,7 +114,7 @@ class Coding:
 
     @property
     def limits(self) -> dict[str, Any]:
-        return self.cells.limits
+        return self.cells.masking_limits
 
     def masks_otherwise(self, cells: NDArray[Any], limits: Sequence[str | None]) -> bool:
         """Whether those stored attributes of `LIMITS` would change a value."""
@@ -134,7 +133,7 @@ class Coding:
         return cells_coding.Coding(dtype, {})
 
     def values(self, cells: NDArray[Any]) -> NDArray[Any]:
-        return convert("a label", cells, self.cells, self.plain)
+        return convert("a label", cells, self.cells.as_read(is_label=True), self.plain)
 
 
 @functools.lru_cache(1024)
@@ -227,14 +226,12 @@ def _agreed_attrs(fields: Sequence[Field], is_mapping: bool) -> dict[str, Any]:
 
 
 def _without_packing(attrs: dict[str, Any], codings: Iterable[Coding]) -> dict[str, Any]:
-    in_counts = {
-        key
-        for coding in codings
-        if coding.attrs.keys() & packing.SCALING or coding.holds_times
-        for key in packing.LIMITS
-        if packing.in_counts(attrs | coding.attrs, key, np.dtype(coding.dtype))
-    }
-    return {k: v for k, v in attrs.items() if k not in (*packing.PACKING, *in_counts, "dtype")}
+    kept = {k: v for k, v in attrs.items() if k not in (*packing.PACKING, "dtype")}
+    if not (recounted := [c for c in codings if c.attrs.keys() & packing.SCALING or c.holds_times]):
+        return kept
+    kept, own = {k: v for k, v in kept.items() if k not in packing.LIMITS}, recounted[-1].cells
+    agreed = own.with_limits({key: attrs[key] for key in packing.LIMITS if key in attrs})
+    return kept | ranges.carried(agreed.attrs, own.dtype, kept, np.dtype(float))
 
 
 def _for_times(name: str, attrs: dict[str, Any], kinds: list[Coding], unit_ns: int) -> Form:

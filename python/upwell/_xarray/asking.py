@@ -13,7 +13,7 @@ from upwell._agreement import Surroundings
 from upwell._cells.coding import CODING_KEYS, with_bounds
 from upwell._fills import BOUNDS_KEYS, MARKER_KEYS, cf_attrs, has_time_units, markers
 from upwell._spec import dims_of
-from upwell._views.clocks import ROUGH_ENCODING
+from upwell._views.clocks import EXACT_ENCODING, ROUGH_ENCODING
 from upwell._xarray.coding import is_time
 
 _CHUNK_KEYS = ("chunks", "chunksizes")
@@ -25,6 +25,7 @@ _ASKABLE_KEYS = {
 _MET_KEYS = {
     *("zlib", "complevel", "compression", "shuffle", "fletcher32", "contiguous"),
     *("compressor", "compressors", "shards", "source", "original_shape", "preferred_chunks"),
+    EXACT_ENCODING,
     ROUGH_ENCODING,
 }
 _IMPLIED: dict[str, Any] = {"scale_factor": 1, "add_offset": 0, "calendar": "standard"}

@@ -31,7 +31,7 @@ from upwell._guarding import Guard
 from upwell._runs import ShownRun, shown_runs
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
-from upwell._views.clocks import ROUGH_ENCODING, ROUGH_NOTE, Clock
+from upwell._views.clocks import EXACT_ENCODING, EXACT_NOTE, ROUGH_ENCODING, ROUGH_NOTE, Clock
 from upwell._views.parts import declares_members
 from upwell._xarray import accessor, foresight, hooks, viewing
 from upwell._xarray.cells import BlankedCells, KeptLabels, LazyCells, kept_labels
@@ -146,15 +146,16 @@ def _decode(
         kept = labels.cells.get(info.id)
         if dims == [name] and info.dropped:
             cells = KeptLabels(array, kept_labels(array, info, dtype, kept))
-        elif spec.order in steps and _native.stale_steps(info):
+        elif any(dim in steps for dim in _native.stale_steps(info)):
             cells = BlankedCells(cells, info)
         elif dims == [name] and kept is not None:
             cells = KeptLabels(array, np.asarray(kept, dtype))
         lazies[name] = cells
         encoding: dict[str, Any] = {"preferred_chunks": dict(zip(dims, array.chunks, strict=True))}
-        note = _attributes.note(spec.attributes, ROUGH_NOTE)
-        if note is not None and (clock := Clock.of(dated[name], array.dtype)):
+        note, exact = (_attributes.note(spec.attributes, key) for key in (ROUGH_NOTE, EXACT_NOTE))
+        if (note is not None or exact) and (clock := Clock.of(dated[name], array.dtype)):
             encoding[ROUGH_ENCODING] = clock.noted(note).rough
+            encoding |= {EXACT_ENCODING: clock.moved(exact, 1)} if exact else {}
         variable = xr.Variable(dims, LazilyIndexedArray(cells), attrs[name], encoding)
         if has_time_units(dated[name]) and dtype.kind in "iuf":
             variable = as_dates(name, variable, cells, dated[name], options)

@@ -212,7 +212,12 @@ class LazyCells(BackendArray):
     def _guarded(self, key: Key, guard: Guard) -> Any:
         pinned = self.pinned(key.tuple)
         for _ in range(MAX_LIVE_READS):
-            began, cells = tick(), self._read(key)
+            began = tick()
+            try:
+                cells = self._read(key)
+            except IndexError:
+                guard.check_in(guard.session, self._selection(pinned))  # It may have shrunk.
+                raise
             if self.holds(pinned, began):
                 return cells
         with one_version(guard.session, self.root, guard.array) as frozen:
@@ -291,9 +296,11 @@ class BlankedCells(LazyCells):
 
     def __init__(self, cells: LazyCells, info: _native.ArrayInfo) -> None:
         super().__init__(cells.handle, cells.shape, cells.dtype, cells.guard, cells.root)
-        lengths = [n if axis == info.order_dim else 1 for axis, n in enumerate(self.shape)]
+        stale, dims = _native.stale_steps(info), info.spec.dims
+        lengths = [n if dim in stale else 1 for dim, n in zip(dims, self.shape, strict=True)]
         self._blank = np.zeros(lengths, bool)
-        self._blank.flat[[*_native.stale_steps(info)]] = True
+        for dim, steps in stale.items():
+            np.moveaxis(self._blank, dims.index(dim), 0)[[*steps]] = True
 
     def __getitem__(self, key: Key) -> NDArray[Any]:
         everywhere = indexing.NumpyIndexingAdapter(np.broadcast_to(self._blank, self.shape))

@@ -114,7 +114,7 @@ class _CopiedWrite:
             for block, staging in zip(target.blocks(), stagings, strict=True):
                 if staging.hidden_name not in opened:
                     source = staging.array(target.path)
-                    guards = [*self._labels, Gate.of(source)]
+                    guards = [*self._labels, staging.guard_of(source)]
                     opened[staging.hidden_name] = source, Window(target.array, target.box, guards)
                 source, window = opened[staging.hidden_name]
                 yield from ((source, window, part) for part in window.parts(block))

@@ -11,6 +11,7 @@ import numpy as np
 import xarray as xr
 
 from upwell import _attributes, _native
+from upwell._array import Array
 from upwell._catalog import Contents, exists, join, parent_of
 from upwell._cells import limits
 from upwell._cells.coding import CODING_KEYS, Coding
@@ -21,7 +22,7 @@ from upwell._meanings import FLAG_KEYS, parameters
 from upwell._runs import runs_along
 from upwell._schema import GroupSchema, Schema, array_specs, group_attributes
 from upwell._session import Session
-from upwell._staging import Staging
+from upwell._staging import STAGING_GROUP, Staging
 from upwell._xarray.comparing import Update
 from upwell._xarray.copying import write_through_copy
 from upwell._xarray.encoding import Encoded, encode_new
@@ -104,6 +105,12 @@ def _publish(session: Session, lengths: Mapping[int, int]) -> None:
     commit(session, build)
 
 
+def _show(array: Array, finish: Callable[[], None]) -> None:
+    """Gives a replacement its name, unless an earlier computation has. `array` is part of it."""
+    if array._native.refresh().spec.name.startswith(f"{STAGING_GROUP}/"):
+        finish()
+
+
 def _deferred(
     staging: Staging, writes: list[Write], labels: list[Guard], last: Callable[[], object]
 ) -> Any:
@@ -135,7 +142,8 @@ def create(
         lazy = [cells for *_, cells in later]
         if replace and may_read(lazy, session.name_of(name)) and exists(session, name):
             # The old cells must last until the new ones have been computed from them.
-            return _deferred(staging, later, labels, staging.put_off())
+            last = partial(_show, later[0][0], staging.put_off())
+            return _deferred(staging, later, labels, last)
         staging.finish(publish=compute)
     return None if compute else _deferred(staging, later, labels, publish)
 

@@ -15,6 +15,7 @@ from xarray import conventions
 from upwell import _attributes, _native
 from upwell._cells import limits
 from upwell._cells.coding import CODING_KEYS, Coding, bounds_attrs, with_bounds
+from upwell._exact_times import first_notes
 from upwell._files.packing import FACTORS
 from upwell._files.times import UNITS, duration_units
 from upwell._fills import (
@@ -43,7 +44,7 @@ from upwell._xarray.coding import (
     is_time,
     recode,
 )
-from upwell._xarray.times import roughness, time_encoding
+from upwell._xarray.times import as_given, roughness, time_encoding
 from upwell._xarray.values import MAX_LOADED_BYTES, prepared
 
 _PACKING_KEYS = (*FACTORS, *MARKER_KEYS, "_Unsigned", "dtype")
@@ -281,6 +282,10 @@ def _blank_dates(dataset: xr.Dataset, variables: dict[str, xr.Variable]) -> set[
     return undecided
 
 
+def _judged(clock: Clock, cells: Any) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+    return (counts := np.asarray(cells)), clock.were_singles(counts)
+
+
 def encode_new(
     dataset: xr.Dataset,
     encoding: Mapping[str, Mapping[str, Any]],
@@ -336,6 +341,8 @@ def encode_new(
         rough = roughness(dataset.variables[name]) if counts_time(described.attrs) else None
         if rough is not None and (clock := Clock.of(described.attrs, described.dtype)):
             described.notes |= {ROUGH_NOTE: clock.roughened(rough).note}
+            given_clock = as_given(clock, dataset.variables[name])
+            described.notes = first_notes(name, described, partial(_judged, given_clock, cells))
         described.notes |= {"text": True} if is_text else {}
         described.notes |= {"any_calendar": True} if name in undecided - bounded.keys() else {}
         described.notes |= {"narrowed": True} if _is_narrowed(variable, described) else {}

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -12,22 +12,17 @@ from numpy.typing import NDArray
 from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._commit import Draft
-from upwell._exact_times import set_note, stored_times
-from upwell._files.packing import FACTORS
-from upwell._fills import NOT_A_TIME, is_hand_made, markers
+from upwell._exact_times import ROUND_NS, noted_clock, set_note, stored_times
+from upwell._fills import NOT_A_TIME, markers
 from upwell._spec import stand_for
 from upwell._views.clocks import (
-    EXACT_NOTE,
     MICROSECOND_NS,
     ROUGH_NOTE,
-    SECOND_NS,
     Clock,
     Singles,
     Ticks,
 )
-from upwell._xarray.times import roughness
-
-ROUND_NS = 300 * SECOND_NS  # Finer round times never lie halfway between two floats.
+from upwell._xarray.times import as_given, roughness
 
 
 def _in_float32(ticks: Ticks, tick_ns: int, origin_us: int, unit_us: int) -> Ticks:
@@ -54,37 +49,33 @@ class Matcher:
     """For the cells of one variable, as its stored array would hold them."""
 
     missing: NDArray[Any]
-    clock: Clock | None  # None if each time has only one cell.
-    given_rough: Singles | None = None  # New times do not get the slack of the stored ones.
+    clock: Clock | None  # Of the stored times. None if each time has only one cell.
+    given: Clock | None = None  # New times do not get the slack of the stored ones.
+
+    @property
+    def given_rough(self) -> Singles | None:
+        return self.given.rough if self.given else None
 
     @classmethod
     def of(cls, spec: _native.ArraySpec, attrs: Mapping[str, Any], given: xr.Variable) -> "Matcher":
         """`attrs` are the array's, with any that it inherits."""
-        dtype, note = np.dtype(spec.dtype), _attributes.note(spec.attributes, ROUGH_NOTE)
-        is_plain = dtype.kind in "iuf" and not attrs.keys() & FACTORS
-        if not (is_plain and (clock := Clock.of(attrs, dtype))):
+        dtype = np.dtype(spec.dtype)
+        rough = roughness(given) if Clock.of(attrs, dtype) else None
+        if not (clock := noted_clock(spec, attrs, rough or ())):
             return cls(np.empty(0), None)
-        clock = clock.noted(note, _attributes.note(spec.attributes, EXACT_NOTE))
-        clock = clock.roughened(rough := roughness(given))
-        if clock.rough and note is None and dtype.kind == "f" and not is_hand_made(spec):
-            own = clock.origin_ns // MICROSECOND_NS  # 0.5.0 noted nothing of its first file.
-            clock = clock.roughened(tuple((own, unit) for _, unit in clock.rough))
-        may_differ = dtype.kind == "f" or clock.rough is not None
-        return cls(markers(attrs, dtype), clock if may_differ else None, rough)
+        may_differ = dtype.kind == "f" or clock.rough is not None or rough is not None
+        return cls(markers(attrs, dtype), clock if may_differ else None, as_given(clock, given))
 
-    def note_roughness(self, draft: Draft, info: _native.ArrayInfo) -> bool:
-        """Notes the floats that the array's new times were. Returns whether that is news."""
+    def note_roughness(self, draft: Draft, info: _native.ArrayInfo) -> None:
+        """Notes the floats that the new times were, for a label that is no dimension's own."""
         old = _attributes.note(info.spec.attributes, ROUGH_NOTE)
-        if not self.clock or (new := self.clock.noted(old).note) == old:
-            return False
-        set_note(draft.edits, info, ROUGH_NOTE, new)
-        return True
+        if self.clock and (new := self.clock.roughened(self.given_rough).noted(old).note) != old:
+            set_note(draft.edits, info, ROUGH_NOTE, new)
 
     def _ticks(self, stored: NDArray[Any], given: NDArray[Any]) -> list[Ticks]:
         """Those of both, or nothing."""
-        if self.clock:
-            theirs = replace(self.clock, rough=self.given_rough, exact=())
-            both = (self.clock, stored), (theirs, given)
+        if self.clock and self.given:
+            both = (self.clock, stored), (self.given, given)
             with contextlib.suppress(ValueError):  # So distant a float cannot tell seconds apart.
                 return [c.ticks(own, np.isin(own, self.missing), c.tick_ns) for c, own in both]
         return []

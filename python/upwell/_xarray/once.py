@@ -5,8 +5,6 @@ import uuid
 from collections.abc import Callable
 from typing import Any
 
-from upwell.errors import OutcomeUnknown
-
 
 def _worker() -> Any:
     """The worker of `distributed` whose task this is. Dask's local schedulers run no task twice."""
@@ -19,38 +17,17 @@ def _worker() -> Any:
 
 
 class Once:
-    """Stands for one write in all of its tasks. The scheduler remembers what became of it, and so
-    for just as long as it can run them again."""
+    """Stands for one write in its last task. Each computation gives that task a key of its own, and
+    so writes anew. A rerun has the same key, under which the scheduler remembers the outcome."""
 
     def __init__(self) -> None:
-        self._key = ["upwell", uuid.uuid4().hex]
+        self._id = uuid.uuid4().hex
 
     def finish(self, commit: Callable[[], object] | None = None) -> None:
         """Call in the write's last task."""
         if (worker := _worker()) is not None:
-            # `get_client()` would make its client the default of this process, which is the user's
-            # own if the workers are threads.
-            with sys.modules["distributed"].Client(
-                worker.scheduler.address, security=worker.security, set_as_default=False
-            ) as client:
-                self._finish_unless_done(client, commit)
+            from upwell._xarray import reruns
+
+            reruns.commit_once(worker, self._id, commit)
         elif commit is not None:
             commit()
-
-    def _finish_unless_done(self, client: Any, commit: Callable[[], object] | None) -> None:
-        if (state := client.get_metadata(self._key, None)) == "done":
-            return
-        if state == "begun":
-            raise OutcomeUnknown(
-                "dask ran this write again, but its first commit may have succeeded; read to see"
-            )
-        if commit is not None:
-            client.set_metadata(self._key, "begun")
-            try:
-                commit()
-            except OutcomeUnknown:
-                raise
-            except Exception:
-                client.set_metadata(self._key, None)
-                raise
-        client.set_metadata(self._key, "done")

@@ -40,6 +40,7 @@ class _Target:
         # An append's steps do not exist yet, so the shape is left for the commit to check.
         plan = plan_numpy(box, Grid(tuple(span.stop for span in box), array.dtype.itemsize))
         edits = _native.Transaction()
+        edits.awaits_growth = True
         edits.write(array._native.info().id, plan.boxes, plan.buffer(cells, array.dtype))
         return array._session.writer().prepare(edits)
 

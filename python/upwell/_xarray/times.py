@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import cftime
@@ -11,7 +12,7 @@ import xarray as xr
 
 from upwell._files.packing import FACTORS
 from upwell._fills import MARKER_KEYS
-from upwell._views.clocks import ROUGH_ENCODING, Clock, Singles
+from upwell._views.clocks import EXACT_ENCODING, ROUGH_ENCODING, Clock, Singles
 from upwell._xarray.coding import encode
 from upwell._xarray.values import MAX_LOADED_BYTES
 
@@ -26,6 +27,12 @@ def roughness(time: xr.Variable) -> Singles | None:
     dtype, known = np.dtype(coding["dtype"]), coding.get(ROUGH_ENCODING)
     clock = Clock.of(coding, dtype) if dtype.kind == "f" else None
     return clock.roughened(known).as_source(dtype) if clock else known
+
+
+def as_given(clock: Clock, time: xr.Variable) -> Clock:
+    """For its times, once they are counted so. It has the notes of the array that held them."""
+    exact = clock.moved(time.encoding.get(EXACT_ENCODING, ()), -1)
+    return replace(clock, rough=roughness(time), exact=exact)
 
 
 def _calendar(variable: xr.Variable, given: str | None, asked: bool) -> str:

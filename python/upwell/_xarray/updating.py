@@ -9,15 +9,16 @@ import numpy as np
 import xarray as xr
 from dask.delayed import delayed
 
-from upwell import _attributes
+from upwell import _attributes, _native
 from upwell._array import Array, open_arrays
 from upwell._catalog import Contents
 from upwell._cells.coding import CODING_KEYS
 from upwell._commit import Draft, Promised, check_write_size, commit
-from upwell._exact_times import note_exact
+from upwell._exact_times import note_floats
 from upwell._growing import Runs, append_to_all, declare_steps, runs_holding
 from upwell._session import Session
 from upwell._xarray.comparing import Plan, Update
+from upwell._xarray.matching import Matcher
 from upwell._xarray.once import Once
 from upwell._xarray.parts import Write, delayed_tickets, is_lazy, tickets_for
 from upwell._xarray.storing import Guard, Label
@@ -55,6 +56,28 @@ def _add_steps(
     )
     arrays = open_arrays(session, {name: infos[name] for name in promised})
     return steps, [(arrays[name], p.box, cells[name]) for name, p in promised.items() if p.box]
+
+
+def _as_times(
+    session: Session,
+    draft: Draft,
+    info: _native.ArrayInfo,
+    matcher: Matcher,
+    cells: Any,
+    overwrites: bool,
+) -> Any:
+    """A coordinate's new cells, with the stored one for each time that it has. The draft notes
+    which were floats."""
+    assert matcher.clock and matcher.given
+    stored, given = matcher.clock.rough, matcher.given_rough
+    # An append itself knows only how rough the stored times are.
+    if overwrites or stored or given is not None or info.spec.dtype == "float32":
+        cells = matcher.as_stored(Array(session, session.open_array(info)), info, cells)
+        drifts = given is not None
+        are_rough = matcher.given.were_singles(own := np.asarray(cells))
+        note_floats(session, draft.edits, info, own, given, are_rough, may_drift=drifts)
+        draft.judged_times.add(info.id)
+    return cells
 
 
 def append(update: Update, repeat_labels: bool, *, overwrites: bool = False) -> range:
@@ -98,17 +121,10 @@ def append(update: Update, repeat_labels: bool, *, overwrites: bool = False) -> 
             info = infos[path]
             plan.meanings[info.id].check(info)
             matcher = plan.matchers[path]
-            is_label = plan.meanings[info.id].is_written_label
-            is_rougher = is_label and matcher.note_roughness(draft, info)
-            # An append itself knows only how rough the stored times are.
-            was_float32 = matcher.clock and matcher.clock.rough
-            if path.rpartition("/")[2] == dim and (overwrites or is_rougher or was_float32):
-                labels = Array(session, session.open_array(info))
-                given[path] = matcher.as_stored(labels, info, cells[path])
-                clock = None if matcher.given_rough else matcher.clock
-                may_drift = matcher.given_rough is not None
-                note_exact(session, draft.edits, info, clock, given[path], may_drift=may_drift)
-                draft.judged_times.add(info.id)
+            if path.rpartition("/")[2] == dim and matcher.clock:
+                given[path] = _as_times(session, draft, info, matcher, cells[path], overwrites)
+            elif plan.meanings[info.id].is_written_label:
+                matcher.note_roughness(draft, info)
         runs, writes = runs_holding(now, dim, plan.appended), list[Write]()
         additions: list[tuple[Runs, dict[str, Any]]] = [] if overwrites else [(runs, given)]
         for run in runs if overwrites else ():

@@ -16,7 +16,7 @@ from upwell._cells import limits
 from upwell._cells.coding import Coding
 from upwell._commit import Draft
 from upwell._files.packing import LIMITS
-from upwell._fills import NOT_A_TIME, cf_attrs, counts_time, fill_of
+from upwell._fills import NOT_A_TIME, cf_attrs, fill_of
 from upwell._spec import shape_of
 from upwell._steps import kept_runs
 from upwell._xarray.coding import each_block
@@ -24,7 +24,7 @@ from upwell.errors import Dropped
 
 
 def _coding_of(info: _native.ArrayInfo) -> Coding:
-    return Coding(np.dtype(info.spec.dtype), cf_attrs(info.spec)).without_leftovers()
+    return Coding(np.dtype(info.spec.dtype), cf_attrs(info.spec))
 
 
 def _limits_of(info: _native.ArrayInfo) -> dict[str, str]:
@@ -57,12 +57,24 @@ def _checked(name: str, own: Coding, shared: Coding, cells: Any) -> Any:
 
 
 class Validity:
-    """For cells that were converted from `source`. They go to `box`, or else are appended."""
+    """For cells that were converted from `source`. They go to `box`, or else are appended.
+    `is_spared` says that the stored range masks none of the stored cells, as those of a label.
+    `watch` is a key that the array has already, and must keep."""
 
     def __init__(
-        self, array: Array, info: _native.ArrayInfo, source: Coding, cells: Any, box: Box | None
+        self,
+        array: Array,
+        info: _native.ArrayInfo,
+        source: Coding,
+        cells: Any,
+        box: Box | None,
+        *,
+        is_spared: bool = False,
+        watch: int | None = None,
     ) -> None:
-        self._array, self._box, self._key = array, box, uuid.uuid4().int >> 64 | 1
+        self._is_watched = watch is not None
+        self._is_spared = is_spared or _is_label(info)
+        self._array, self._box, self._key = array, box, watch or uuid.uuid4().int >> 64 | 1
         stored, seen = _coding_of(info), None if hasattr(cells, "dask") else np.asarray(cells)
         wider = limits.widened(stored, source, seen)
         self._widens, self._planned = bool(wider), stored.with_limits(stored.limits | wider)
@@ -88,9 +100,13 @@ class Validity:
     def _check_stored(self, draft: Draft, info: _native.ArrayInfo, shared: Coding) -> bool:
         """Whether it could. The commit is then tried again if anybody changes the array meanwhile.
         A condition on the attributes would count as such a change."""
-        watch = _native.Transaction()
-        watch.watch(info.id, self._key)
-        self._array._session.writer().commit(watch)
+        if self._is_watched:
+            self._is_watched = False  # If the commit fails, that key may have gone for good.
+        else:
+            self._key = uuid.uuid4().int >> 64 | 1
+            watch = _native.Transaction()
+            watch.watch(info.id, self._key)
+            self._array._session.writer().commit(watch)
         watched = self._array._native.refresh()
         if _limits_of(watched) != _limits_of(info):
             return False
@@ -113,9 +129,8 @@ class Validity:
                 raise ValueError(
                     f"the valid range of {name!r} has changed meanwhile; write the data again"
                 )
-            # A stored time may lie outside limits that an earlier release left in other units.
-            is_time = stored.is_timelike and (counts_time(stored.attrs) or _is_label(info))
-            may_unmask = wider and all(info.spec.shape) and not is_time
+            masks = stored.as_read(is_label=self._is_spared).masking_limits
+            may_unmask = wider and all(info.spec.shape) and masks
             if not (may_unmask and self._check_stored(draft, info, shared)):
                 draft.edits.expect_attributes(info.id, "", _limits_of(info))
             needed |= _attributes.encode(wider)

@@ -56,6 +56,9 @@ Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus&
   margin.Hear(node, response);
   if (response.is_no_member()) status.state = "down";
   status.counters.insert(response.counters().begin(), response.counters().end());
+  const auto awaits_pulse = status.counters.find("awaits_pulse_now");
+  if (status.state == "up" && awaits_pulse != status.counters.end() && awaits_pulse->second > 0)
+    status.state = "joining";
   status.problems.assign(response.problems().begin(), response.problems().end());
   status.sweeps.assign(response.sweeps().begin(), response.sweeps().end());
   status.advice.assign(response.advice().begin(), response.advice().end());
@@ -173,8 +176,16 @@ Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request
       co_return Error(Code::kInvalidArgument,
                       "upgrade every node before you change the number of copies");
   }
-  UPWELL_CO_LET(response,
-                co_await AskCommitter<AdminMethod>(client, request, "reach the committer"));
+  if (request.has_flush() && request.ticket() == 0) {
+    for (const Version commit : client.view().unflushed_commits())
+      request.add_last_commits(Raw(commit));
+  }
+  auto answer = co_await AskCommitter<AdminMethod>(client, request, "reach the committer");
+  if (answer.ok() ? answer->done() : answer.code() == Code::kDataLoss) {
+    for (const std::uint64_t commit : request.last_commits())
+      client.view().NoteAnsweredFor(Version{commit});
+  }
+  UPWELL_CO_LET(response, std::move(answer));
   if (request.ticket() == 0) request.set_ticket(response.ticket());
   const bool moved = last.moved_at == kNever || response.archived() != last.archived;
   if (!moved && !response.obstacle().empty() && Now() - last.moved_at >= client.options().timeout) {

@@ -36,6 +36,10 @@ Margin::Margin(const ClusterMap& map) : map_(map) {
   on_one_machine_ = machines.size() == 1 && !machines.contains("");
   kernels.erase("");
   on_several_kernels_ = !on_one_machine_ && kernels.size() > 1;
+  on_one_host_ = !on_one_machine_ && kernels.size() == 1 &&
+                 std::ranges::none_of(map.nodes(), [](const ClusterMap::Node& node) {
+                   return IsRunning(node) && node.boot_id().empty();
+                 });
   for (const ClusterMap::Node& node : map.nodes()) {
     if (IsRunning(node)) Join(node.address(), node.machine(), node.boot_id());
   }
@@ -62,6 +66,8 @@ std::string Margin::UnitOfMember(const std::string& member) const {
 }
 
 void Margin::Hear(const ClusterMap::Node& node, const pb::StatusResponse& response) {
+  const auto hidden = response.counters().find("host_hidden_now");
+  has_hidden_host_ |= hidden != response.counters().end() && hidden->second > 0;
   if (response.fit_member() != node.member()) return;
   const auto uncopied = response.counters().find("uncopied_pieces_now");
   fit_[NodeId{node.id()}] = uncopied != response.counters().end() && uncopied->second == 0;
@@ -135,10 +141,14 @@ std::string Margin::AdviceOnRacks() const {
 
 void Margin::Report(ClusterStatus& status) const {
   status.on_one_machine = on_one_machine_;
+  status.on_one_host = on_one_host_;
   if (!notaries_ || map_.level() < Level::kRelease05) return;
+  if (has_hidden_host_ && !on_one_machine_) return;  // It may fail together with any other.
   const auto committer = std::ranges::find(status.nodes, true, &NodeStatus::committer);
-  if (std::string advice = AdviceOnRacks(); !advice.empty() && committer != status.nodes.end())
+  if (std::string advice = AdviceOnRacks(); !advice.empty() && committer != status.nodes.end()) {
     committer->advice.push_back(std::move(advice));
+    committer->counters["etcd_needs_one_rack_now"] = 1;
+  }
   std::tie(status.spare_failures, status.shortage) = std::min(
       {std::pair(SpareCopies(), Shortage::kCopies), std::pair(SpareMachines(), Shortage::kMachines),
        std::pair(SpareEtcdMembers(), Shortage::kEtcdMembers),

@@ -34,6 +34,8 @@ class Margin {
   const ClusterMap& map_;
   bool on_one_machine_ = false;
   bool on_several_kernels_ = false;
+  bool on_one_host_ = false;
+  bool has_hidden_host_ = false;
   FailureUnits units_;
   std::map<NodeId, bool> fit_;          // Whether each has all of its pieces.
   std::optional<pb::Voters> notaries_;  // Once the committer is heard.

@@ -32,11 +32,13 @@ Task<Status> ResumeUser(Client& client, std::string name, bool* in_doubt) {
 }
 
 Task<Result<std::vector<User>>> ListUsers(Client& client) {
-  const pb::Empty request;
-  UPWELL_CO_LET(response, co_await AskAnyNode<UsersMethod>(client, request, "list the users"));
-  std::vector<User> users;
-  for (const pb::User& user : response.users()) users.push_back(Decode(user));
-  co_return users;
+  for (std::vector<User> users;;) {
+    pb::UsersRequest request;
+    request.set_after(users.empty() ? "" : users.back().name);
+    UPWELL_CO_LET(response, co_await AskAnyNode<UsersMethod>(client, request, "list the users"));
+    for (const pb::User& user : response.users()) users.push_back(Decode(user));
+    if (!response.has_more()) co_return users;
+  }
 }
 
 }  // namespace upwell

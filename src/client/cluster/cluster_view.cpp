@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "base/status.h"
+#include "log/state/eras.h"
 
 namespace upwell {
 
@@ -42,6 +43,27 @@ Status ClusterView::NoteCatalog(Version position, Version position_when_asked) {
 void ClusterView::NotePosition(Version position) {
   state_.With(
       [&](State& state) { state.catalog_position = std::max(state.catalog_position, position); });
+}
+
+void ClusterView::NoteCommit(Version version) {
+  state_.With([version](State& state) {
+    Version& last = state.unflushed_commits[EraOf(version)];
+    last = std::max(last, version);
+  });
+}
+
+std::vector<Version> ClusterView::unflushed_commits() const {
+  return state_.With([](const State& state) {
+    std::vector<Version> commits;
+    for (const auto& [era, commit] : state.unflushed_commits) commits.push_back(commit);
+    return commits;
+  });
+}
+
+void ClusterView::NoteAnsweredFor(Version commit) {
+  state_.With([commit](State& state) {
+    std::erase_if(state.unflushed_commits, [commit](auto own) { return own.second == commit; });
+  });
 }
 
 void ClusterView::SetSuspect(NodeId node, bool suspect) {

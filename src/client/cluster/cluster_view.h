@@ -48,6 +48,11 @@ class ClusterView {
   Status NoteCatalog(Version position, Version position_when_asked);
   bool went_back() const { return went_back_; }  // Whether that has ever failed.
 
+  // This process's last commit in each era, until a flush has answered for it.
+  void NoteCommit(Version version);
+  std::vector<Version> unflushed_commits() const;
+  void NoteAnsweredFor(Version commit);
+
   // The `DigestOfStarts` that some node has lately sent with cells. Zero before the first.
   std::atomic<std::uint64_t>& heard_starts() { return heard_starts_; }
 
@@ -80,6 +85,7 @@ class ClusterView {
     std::map<ArrayId, std::weak_ptr<KnownArray>> arrays;
     std::shared_ptr<const Panel> panel;
     Version catalog_position{};
+    std::map<std::uint32_t, Version> unflushed_commits;
     std::size_t sweep_arrays_at = 1;
     std::multiset<std::string> snapshots;
   };

@@ -20,7 +20,9 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
   info.unwritten = entry.steps.unwritten.Ranges();
   const RerunMarks& rerun = entry.steps.RerunAlong(entry.layout->order_dim);
   info.superseded = rerun.superseded.Ranges();
-  info.mixed = rerun.mixed.Ranges();
+  const RangeSet doubted = rerun.asked.value_or(RangeSet()) - rerun.superseded;
+  info.mixed = (rerun.mixed | (doubted - entry.steps.unwritten - entry.steps.rewritten)).Ranges();
+  for (const auto& [dim, steps] : OutdatedSteps(entry)) info.outdated[dim] = steps.Ranges();
   info.redated = entry.steps.redated.Ranges();
   const std::int64_t length = entry.spec.shape[info.order_dim];
   const bool has_begun = entry.first_grown != Version{} || !entry.steps.unwritten.Covers(0, length);

@@ -45,12 +45,24 @@ RangeSet BlankSteps(const ArrayEntry& array) {
   return (WithdrawnSteps(array) - array.steps.rewritten) | array.steps.unwritten;
 }
 
+// A reader puts fill only in those that were outdated when it opened the array.
+void CompareOutdated(const ArrayEntry& then, const ArrayEntry& now, const std::string& why,
+                     Validity& validity) {
+  auto known = OutdatedSteps(then);
+  for (const auto& [dim, steps] : OutdatedSteps(now)) {
+    const RangeSet more =
+        steps - known[dim] - (dim == now.spec.order ? now.steps.unwritten : RangeSet());
+    if (!more.empty()) validity.stale.push_back({why, {{dim, more.Ranges()}}});
+  }
+}
+
 void CompareProgress(const ArrayEntry& then, const ArrayEntry& now, Validity& validity) {
   const std::string why = "a published step was withdrawn";
   // A revert unpublishes steps without withdrawing them.
   if (!then.steps.late)
     AddSteps(now, then.published - now.published - now.dropped, why, validity.stale);
   AddSteps(now, BlankSteps(now) - BlankSteps(then), why, validity.stale);
+  CompareOutdated(then, now, why, validity);
 }
 
 void CompareVariable(const ArrayEntry& then, const ArrayEntry& now, Validity& validity) {

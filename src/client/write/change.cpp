@@ -51,6 +51,13 @@ Status CheckWrites(const Transaction& transaction, const TicketShapes& grown,
         std::min(kMaxExtent, layout.chunk_shape[layout.order_dim] * kMaxChunksPerDim);
   }
   for (const BoxWrite* write : writes) {
+    if (resized && transaction.awaits_growth) {
+      std::vector<std::int64_t>& shape = resized->spec.shape;
+      for (int dim = 0; dim < std::min(write->box.rank(), entry.layout->rank); ++dim) {
+        const std::int64_t most = entry.layout->chunk_shape[dim] * kMaxChunksPerDim;
+        shape[dim] = std::max(shape[dim], std::min({write->box[dim].stop, most, kMaxExtent}));
+      }
+    }
     UPWELL_TRY(AdmitsWrite(resized ? *resized : entry, write->box));
     const std::int64_t bytes = BytesOf(*entry.layout, write->box);
     if (bytes != std::ssize(write->cells)) {

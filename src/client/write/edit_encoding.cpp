@@ -64,6 +64,7 @@ Status EncodeKind(const edit::SetAttributes& edit, pb::Edit& out) {
 
 Status EncodeKind(const edit::Resize& edit, pb::Edit& out) {
   out.mutable_resize()->set_array(edit.array);
+  out.mutable_resize()->set_if_there(edit.if_there);
   out.mutable_resize()->mutable_shape()->Add(edit.shape.begin(), edit.shape.end());
   return {};
 }
@@ -87,6 +88,7 @@ Status EncodeKind(const edit::Publish& edit, pb::Edit& out) {
   }
   EncodeSteps(edit.array, edit.step, stop, *out.mutable_publish());
   out.mutable_publish()->set_if_written(edit.if_written);
+  out.mutable_publish()->set_needs_write(edit.needs_write);
   return {};
 }
 
@@ -111,6 +113,7 @@ Status EncodeKind(const edit::Unpublish& edit, pb::Edit& out) {
   // Below level 7 no axis is looked at, so it must withdraw nothing.
   EncodeSteps(edit.array, edit.axis ? kMaxExtent : edit.step, 0, steps);
   steps.set_supersedes(!edit.keep_cells);
+  steps.set_keeps_cells(edit.keep_cells);
   if (edit.axis) {
     steps.mutable_rerun()->set_axis(*edit.axis);
     steps.set_marked_from(edit.step);
@@ -123,6 +126,14 @@ Status EncodeKind(const edit::Unpublish& edit, pb::Edit& out) {
     steps.mutable_rerun()->add_mixed(run.start);
     steps.mutable_rerun()->add_mixed(run.stop);
   }
+  if (edit.asked) {
+    auto& bounds = *steps.mutable_rerun()->mutable_asked()->mutable_bounds();
+    for (const Range& run : *edit.asked) {
+      bounds.Add(run.start);
+      bounds.Add(run.stop);
+    }
+  }
+  if (edit.restarted_from) steps.mutable_rerun()->set_from(*edit.restarted_from);
   return {};
 }
 

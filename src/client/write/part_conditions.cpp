@@ -11,6 +11,7 @@
 #include "client/cluster/metadata.h"
 #include "client/write/change.h"
 #include "grid/labels.h"
+#include "log/datasets/ticket_rules.h"
 #include "log/records/label_digests.h"
 #include "log/state/catalog_rules.h"
 #include "log/state/prepared.h"
@@ -277,7 +278,8 @@ Task<Status> AddConditionsOfPart(Client& client, const Transaction& transaction,
   }
   for (const Edit& edit : transaction.edits) {
     const auto* publish = std::get_if<edit::Publish>(&edit);
-    if (publish == nullptr || !is_ticket) continue;
+    // What is published only if written claims nothing, and may be a late variable that has gone.
+    if (publish == nullptr || !is_ticket || publish->if_written) continue;
     std::int64_t& stop = arrays[ArrayId{publish->array}].published_stop;
     stop = std::max(stop, publish->step + publish->count);
   }
@@ -297,9 +299,11 @@ Task<Status> AddConditionsOfPart(Client& client, const Transaction& transaction,
         out.set_last_withdrawal(Raw(facts->entry.steps.LastWithdrawal(INT64_MAX)));
         if (is_ticket) {
           std::int64_t stop = uses.published_stop;
+          std::vector<Box> boxes;
           for (const BoxWrite* write : uses.writes)
-            stop = std::max(stop, write->box[facts->entry.layout->order_dim].stop);
+            stop = std::max(stop, boxes.emplace_back(write->box)[facts->info.order_dim].stop);
           out.set_steps_stop(stop);
+          if (!boxes.empty()) DescribeTicket(facts->entry, boxes, *out.mutable_basis());
         }
         if (IsNamedAfterFirstDim(facts->entry.spec) && !uses.writes.empty())
           notes.AddIndex(uses.writes, facts->info, out);

@@ -127,6 +127,19 @@ TicketShapes ShapesIn(std::span<const std::string> tickets) {
   return shapes;
 }
 
+std::vector<Box> BoxesIn(std::span<const std::string> tickets, std::uint64_t array) {
+  std::vector<Box> boxes;
+  pb::Ticket ticket;
+  for (const std::string& bytes : tickets) {
+    if (!ParseTicket(bytes, ticket)) continue;
+    for (const pb::Part& part : ticket.change().parts()) {
+      if (part.array() != array) continue;
+      if (auto box = DecodeBox(part.box()); box.ok()) boxes.push_back(*box);
+    }
+  }
+  return boxes;
+}
+
 std::vector<pb::Edit::ExpectShape> LabelListsIn(std::span<const std::string> tickets) {
   std::vector<pb::Edit::ExpectShape> lists;
   pb::Ticket ticket;

@@ -22,6 +22,9 @@ std::vector<std::string> SplitTickets(std::string_view bytes);
 using TicketShapes = std::map<std::uint64_t, std::vector<std::int64_t>>;
 TicketShapes ShapesIn(std::span<const std::string> tickets);
 
+// The boxes that the tickets write in that array. Skips a damaged ticket.
+std::vector<Box> BoxesIn(std::span<const std::string> tickets, std::uint64_t array);
+
 // The labels that the tickets write or assume. Damaged tickets are passed over.
 std::vector<pb::Edit::ExpectShape> LabelListsIn(std::span<const std::string> tickets);
 

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "base/scope.h"
+#include "host/services/own_files.h"
 #include "host/services/s3_requests.h"
 
 namespace upwell {
@@ -61,6 +62,7 @@ class S3Source final : public SourceStore {
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
                                  std::int64_t size) override {
     UPWELL_CO_LET(object, Locate(path));
+    if (IsNamedAsOwnFile(object.key)) co_return IsUpwellsOwn(path);
     const std::int64_t asked = std::max<std::int64_t>(size, 1);
     const auto response =
         co_await AskS3(runtime_, *object.bucket,

@@ -84,6 +84,7 @@ Reach ReachOf(const pb::Record& record) {
     case kHomes:
     case kDrain:
     case kQuarantine:
+    case kKernelRuns:
     case kNotaryEnded:
     case kDismiss:
     case kHorizon:
@@ -190,7 +191,7 @@ class Finder {
                     std::max<std::int64_t>(known[dim].stop, 0)};
     }
     const Range& steps = known[(*array)->layout->order_dim];
-    edits_others_ = edits_others_ || OverwritesLabel(*state_.catalog, **array, *box) ||
+    edits_others_ = edits_others_ || labels_.OverwritesLabel(**array, *box) ||
                     MeetsMarks(**array, known) || (*array)->dropped.Touches(steps);
     Sketch written = Sketch::Of(*(*array)->layout, *box);
     if (Sabotaged("note-new-cells")) Add(place, (*array)->id(), written);
@@ -209,6 +210,7 @@ class Finder {
   }
 
   const LogState& state_;
+  LabelTest labels_{*state_.catalog};
   Disturbance found_;
   bool edits_others_ = false;
   bool moves_large_group_ = false;

@@ -7,11 +7,14 @@
 #include "base/limits.h"
 #include "base/status.h"
 #include "grid/spec.h"
+#include "log/datasets/attempts.h"
 #include "log/datasets/datasets.h"
 #include "log/datasets/level4/ending.h"
 #include "log/datasets/level4/lateness.h"
+#include "log/datasets/level7/reruns.h"
 #include "log/datasets/rerun_marks.h"
 #include "log/datasets/step_rules.h"
+#include "log/datasets/ticket_rules.h"
 #include "log/history/history_edits.h"
 #include "log/history/moments.h"
 #include "log/records/declarations.h"
@@ -105,6 +108,7 @@ class Editor {
 
   Result<EditedCatalog> Finish(const Renewal& renewal) && {
     if (result_.reverted) {  // It has seen to the rules of datasets itself.
+      UPWELL_TRY(renewal.Apply(draft_));
       UPWELL_TRY(CheckLastingSize(catalog_, state_.level, kDropGraceBytes));
       return std::move(result_);
     }
@@ -116,7 +120,7 @@ class Editor {
     UPWELL_TRY(renewal.Apply(draft_));
     if (IsDeclared()) UPWELL_TRY(datasets_.MarkLateness());
     for (const auto& growth : GrowthOfLateArrays(state_, catalog_, draft_.edited_arrays()))
-      UPWELL_TRY(Resize(growth));
+      UPWELL_TRY(About(ArrayId{growth.array()}, Resize(growth)));
     if (adds_passing_snapshot_ ||
         (!change_.edits().empty() && change_.edits(0).has_take_snapshot())) {
       UPWELL_TRY(CheckSnapshotRoom(catalog_, state_.level, change_.author().user(),
@@ -127,9 +131,9 @@ class Editor {
     for (const ArrayId id : draft_.edited_arrays()) {
       const auto array = catalog_.Find(id);
       if (!array) continue;
-      UPWELL_TRY(CheckSharedDims(catalog_, array->spec, rights_));
-      UPWELL_TRY(CheckHoldsSource(*array));
-      UPWELL_TRY(CheckPublishedHaveLabels(*array));
+      UPWELL_TRY(About(id, CheckSharedDims(catalog_, array->spec, rights_)));
+      UPWELL_TRY(About(id, CheckHoldsSource(*array)));
+      UPWELL_TRY(About(id, CheckPublishedHaveLabels(*array)));
     }
     UPWELL_TRY(CheckRoundedArrays(state_, catalog_, draft_.edited_arrays()));
     UPWELL_LET(expiry, IsDeclared() ? datasets_.Settle(published_)
@@ -141,6 +145,10 @@ class Editor {
 
  private:
   bool IsDeclared() const { return state_.level >= Level::kRelease05; }
+
+  Status About(ArrayId id, const Status& verdict) const {
+    return verdict.ok() ? verdict : ToldTo(rights_, catalog_.Find(id)->spec.name, verdict);
+  }
 
   Status Expire(const Expiry& expiry) {
     if (expiry.first_kept.empty() && expiry.cycles.empty()) return {};
@@ -157,7 +165,16 @@ class Editor {
     return {};
   }
 
+  // A late variable that has been deleted must not fail the model's step.
+  bool IsMoot(const pb::Edit& edit) const {
+    const std::uint64_t array = edit.has_resize() ? edit.resize().array() : edit.publish().array();
+    return state_.level >= Level::kRelease08 &&
+           (edit.resize().if_there() || edit.publish().if_written()) &&
+           !catalog_.Find(ArrayId{array});
+  }
+
   Status Dispatch(const pb::Edit& edit) {
+    if (IsMoot(edit)) return {};
     switch (edit.kind_case()) {
       case pb::Edit::kCreateArray:
         return CreateArray(edit.create_array());
@@ -182,7 +199,9 @@ class Editor {
         awaiting_growth_.push_back(edit.publish());
         return {};
       case pb::Edit::kUnpublish:
-        return Unpublish(edit.unpublish());
+        return Unpublish(state_.level >= Level::kRelease08
+                             ? AlongItsRun(*state_.catalog, change_, edit.unpublish())
+                             : edit.unpublish());
       case pb::Edit::kTake:
         return draft_.Modify(edit.take().array(), [&](ArrayEntry& array) {
           if (change_.only_empties() && edit.take().start() < edit.take().stop())
@@ -296,7 +315,8 @@ class Editor {
 
   Status CreateGroup(const std::string& name, Attributes attributes, bool is_moved = false) {
     const std::uint64_t id = TakeId(attributes);
-    UPWELL_TRY(CheckAttributes(attributes));
+    if (!is_moved || state_.level < Level::kRelease08)
+      UPWELL_TRY(CheckAttributes(attributes, state_.level));
     UPWELL_TRY(Claim(name));
     if (state_.level >= Level::kRelease04) {
       if (!is_moved) result_.created = result_.next_array++;
@@ -325,6 +345,7 @@ class Editor {
     if (state_.level >= Level::kRelease03) encoded.set_settled_steps(0);
     encoded.set_length_unleased(state_.level >= Level::kRelease04);
     encoded.set_shape_version(Raw(state_.version));
+    UPWELL_TRY(CheckSpec(Decode(encoded.spec()), state_.level));
     UPWELL_LET(entry, Decode(encoded));
     UPWELL_TRY(Claim(entry.spec.name));
     NoteGrowth(state_, entry, 0);
@@ -426,7 +447,7 @@ class Editor {
       }
       for (const std::string& key : edit.erase()) attributes.erase(key);
       for (const pb::Attribute& set : edit.set()) attributes[set.key()] = set.value();
-      return CheckAttributes(attributes);
+      return CheckAttributes(attributes, state_.level);
     };
     if (edit.array() != 0) {
       return draft_.Modify(edit.array(), [&](ArrayEntry& array) {
@@ -510,7 +531,8 @@ class Editor {
         const int axis = MarkedAxis(array, steps);
         if (axis < 0 || axis >= array.layout->rank || steps.marked_from() < 0)
           return Error(Code::kOutOfRange, "array '{}' has no such steps", array.spec.name);
-        Remark(array, axis, [&](RerunMarks& marks) { Supersede(array, steps, marks); });
+        if (state_.level == Level::kRelease07)  // From then on, `Renewal` marks them.
+          Remark(array, axis, [&](RerunMarks& marks) { level7::Supersede(array, steps, marks); });
         if (steps.rerun().has_axis()) return Status();
       }
       if (array.settled_steps) array.settled_steps = SettledSteps(array);
@@ -694,7 +716,8 @@ Status CheckShape(Level level, const Catalog& catalog, const pb::Edit::ExpectSha
   const bool is_new_level = level >= Level::kRelease04;
   if (is_new_level && expected.has_last_withdrawal()) {
     if (array->steps.LastWithdrawal(expected.steps_stop()) <= Version{expected.last_withdrawal()})
-      return {};
+      return level >= Level::kRelease08 ? CheckTicketBasis(catalog, array, expected.basis())
+                                        : Status();
     return Error(Code::kInvalidArgument,
                  "'{}' has restarted since a part that writes or publishes it was made, so nothing "
                  "was committed; make the parts again",

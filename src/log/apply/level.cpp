@@ -7,12 +7,14 @@
 
 #include "base/status.h"
 #include "log/apply/membership.h"
+#include "log/datasets/attempt_conversion.h"
 #include "log/datasets/level4/conversion.h"
 #include "log/state/layout_rules.h"
 #include "log/state/node_units.h"
 #include "log/state/references.h"
 #include "log/state/rounding_rules.h"
 #include "log/state/state.h"
+#include "log/state/written_regions.h"
 
 namespace upwell {
 namespace {
@@ -27,6 +29,7 @@ constexpr std::array kLastKinds{LastKinds{pb::Record::kRecoverable, pb::Edit::kE
                                 LastKinds{pb::Record::kPulse, pb::Edit::kAttach},
                                 LastKinds{pb::Record::kDamaged, pb::Attach::kRenewsFieldNumber},
                                 LastKinds{pb::Record::kWriteHorizon, pb::Edit::kTake},
+                                LastKinds{pb::Record::kDismiss, pb::Edit::kHistory},
                                 LastKinds{pb::Record::kDismiss, pb::Edit::kHistory},
                                 LastKinds{pb::Record::kDismiss, pb::Edit::kHistory}};
 static_assert(kLastKinds.size() + 1 == Raw(kNewestLevel), "add a row for the level before");
@@ -64,6 +67,8 @@ void RaiseLevel(LogState& state, Level level) {
   if (old < Level::kRelease05 && level >= Level::kRelease05) level4::ConvertCatalog(state);
   if (old < Level::kRelease06 && level >= Level::kRelease06) StopRoundingExactArrays(state);
   if (old < Level::kRelease07 && level >= Level::kRelease07) FindUnits(state);
+  if (old < Level::kRelease08 && level >= Level::kRelease08) ForgetFillings(state.history);
+  if (old < Level::kRelease07 && level >= Level::kRelease08) MarkWithdrawnSteps(state);
 }
 
 Status CheckKindExists(const pb::Record& record, Level level) {

@@ -162,6 +162,15 @@ Status SetQuarantine(LogState& state, const pb::Quarantine& quarantine) {
   return {};
 }
 
+Status ReviveKernel(LogState& state, MemberId member) {
+  if (!state.InGoodStanding(member)) return Outdated();
+  const NodeEntry& node = state.nodes.at(state.members.at(member).node);
+  if (!node.kernel_has_ended) return Outdated();
+  NoteKernelRuns(state, node.registration.boot_id());
+  FindUnits(state);
+  return {};
+}
+
 Status Dispatch(LogState& state, const pb::Record& record) {
   switch (record.kind_case()) {
     case pb::Record::kRegisterMember:
@@ -185,6 +194,8 @@ Status Dispatch(LogState& state, const pb::Record& record) {
       return Drain(state, record.drain());
     case pb::Record::kQuarantine:
       return SetQuarantine(state, record.quarantine());
+    case pb::Record::kKernelRuns:
+      return ReviveKernel(state, MemberId{record.kernel_runs()});
     default:
       return {Code::kInvalidArgument, "unknown record"};
   }

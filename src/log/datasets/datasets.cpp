@@ -42,7 +42,7 @@ Status DatasetEditor::Declare(const pb::Edit::Declare& edit) {
   const std::uint64_t id = GroupIdIn(**group);
   Attributes attributes = **group;
   UPWELL_TRY(upwell::Declare(edit, attributes));
-  UPWELL_TRY(CheckAttributes(attributes));
+  UPWELL_TRY(CheckAttributes(attributes, draft_.state().level));
   draft_.PutGroup(edit.name(), std::move(attributes));
   if (edit.has_members()) with_members_.insert(id);
   if (edit.has_window()) with_window_.insert(id);

@@ -65,38 +65,6 @@ void AddVariablesDatedBy(const Catalog& catalog, const ArrayEntry& clock,
                        });
 }
 
-// Quick, and true of every label that a reader shows. Only a field without published steps is
-// shown as the label of the groups below it when its own group does not call it one.
-class LabelTest {
- public:
-  explicit LabelTest(const Catalog& catalog) : catalog_(catalog) {}
-
-  bool MayBeLabel(const ArrayEntry& array) {
-    const std::string group = ParentOf(array.spec.name);
-    if (group.empty() || array.original != ArrayId{}) return false;
-    const std::string last = array.spec.name.substr(group.size() + 1);
-    if (std::ranges::count(array.spec.dims, last) > 0) return true;
-    const auto levels = array.published.runs().empty() ? std::nullopt : std::optional(1);
-    const auto [names, is_new] = named_.try_emplace({group, levels});
-    if (!is_new) return names->second.contains(last);
-    std::set<std::string> last_added;  // Most variables name the same ones.
-    catalog_.ForEachBelow(group, nullptr, levels, [&](const NamedEntry& entry) {
-      if (!entry.array) names->second.merge(LabelNamesIn(*entry.group));
-      if (!entry.array) return true;
-      const std::set<std::string>& own = CachedLabelNames(entry.array->attributes);
-      if (own != last_added) names->second.merge(std::set(last_added = own));
-      return true;
-    });
-    return names->second.contains(last);
-  }
-
-  bool HasGeneration(const ArrayEntry& array) { return MayDateSteps(array) || MayBeLabel(array); }
-
- private:
-  const Catalog& catalog_;
-  std::map<std::pair<std::string, std::optional<int>>, std::set<std::string>> named_;
-};
-
 // The steps in which the box may replace cells. None, if it only adds some.
 Range StepsReplaced(const ArrayEntry& array, const Box& box) {
   for (int dim = 0; dim < box.rank(); ++dim) {
@@ -236,9 +204,30 @@ void NoteUndoneLabels(LogState& state) {
   state.catalog = std::make_shared<const Catalog>(std::move(catalog));
 }
 
-bool OverwritesLabel(const Catalog& catalog, const ArrayEntry& array, const Box& box) {
-  return AreStanding(array, StepsReplaced(array, box)) &&
-         (LabelTest(catalog).MayBeLabel(array) || MayBeClock(catalog, array));
+bool LabelTest::MayBeLabel(const ArrayEntry& array) {
+  const std::string group = ParentOf(array.spec.name);
+  if (group.empty() || array.original != ArrayId{}) return false;
+  const std::string last = array.spec.name.substr(group.size() + 1);
+  if (std::ranges::count(array.spec.dims, last) > 0) return true;
+  const auto levels = array.published.runs().empty() ? std::nullopt : std::optional(1);
+  const auto [names, is_new] = named_.try_emplace({group, levels});
+  if (!is_new) return names->second.contains(last);
+  std::set<std::string> last_added;  // Most variables name the same ones.
+  catalog_.ForEachBelow(group, nullptr, levels, [&](const NamedEntry& entry) {
+    if (!entry.array) names->second.merge(LabelNamesIn(*entry.group));
+    if (!entry.array) return true;
+    const std::set<std::string>& own = CachedLabelNames(entry.array->attributes);
+    if (own != last_added) names->second.merge(std::set(last_added = own));
+    return true;
+  });
+  return names->second.contains(last);
+}
+
+bool LabelTest::OverwritesLabel(const ArrayEntry& array, const Box& box) {
+  if (!AreStanding(array, StepsReplaced(array, box))) return false;
+  const auto [answer, is_new] = is_label_or_clock_.try_emplace(array.id());
+  if (is_new) answer->second = MayBeLabel(array) || MayBeClock(catalog_, array);
+  return answer->second;
 }
 
 void NoteRelabelled(LogState& state, const Catalog& before, const CommittedWrite& write,

@@ -6,6 +6,10 @@
 // cells with others. Its entry lists where, so a reader holds that number in place of the cells.
 #pragma once
 
+#include <map>
+#include <optional>
+#include <set>
+
 #include "log/state/commit_rules.h"
 #include "log/state/state.h"
 
@@ -18,8 +22,24 @@ bool MayDateSteps(const ArrayEntry& array);
 // For a recovery. The lost log may have given each label further cells, which readers have seen.
 void NoteUndoneLabels(LogState& state);
 
-// Whether a write of `box` replaces cells of a label, or of what may be a clock.
-bool OverwritesLabel(const Catalog& catalog, const ArrayEntry& array, const Box& box);
+// Remembers its answers, for which it walks whole groups. So make one for all the arrays of a
+// change. Must not outlive the catalog.
+class LabelTest {
+ public:
+  explicit LabelTest(const Catalog& catalog) : catalog_(catalog) {}
+
+  // Quick, and true of every label that a reader shows. Only a field without published steps is
+  // shown as the label of the groups below it when its own group does not call it one.
+  bool MayBeLabel(const ArrayEntry& array);
+  bool HasGeneration(const ArrayEntry& array) { return MayDateSteps(array) || MayBeLabel(array); }
+  // Whether a write of `box` replaces cells of a label, or of what may be a clock.
+  bool OverwritesLabel(const ArrayEntry& array, const Box& box);
+
+ private:
+  const Catalog& catalog_;
+  std::map<std::pair<std::string, std::optional<int>>, std::set<std::string>> named_;
+  std::map<ArrayId, bool> is_label_or_clock_;
+};
 
 // Call once the change has been accepted and installed. `before` is the catalog that it met.
 // A label's own count rises only for its own changes, and not for those of its labels.

@@ -1,9 +1,10 @@
-// From level 7 on: the first write to a step after a restart begins that step anew. The array's old
-// cells there become fill, a step that had been freed holds cells again, and the run's other
-// variables cannot publish it with their old cells.
+// From level 7 on: carries out what the rule for restarts asks of one change. Steps are emptied,
+// freed ones hold cells again, and arrays get new marks. log/datasets/attempts.h has the rule.
 #pragma once
 
+#include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "log/state/catalog_draft.h"
@@ -11,9 +12,20 @@
 
 namespace upwell {
 
-// What one change begins anew. It refers to nothing that it was made from.
+// It refers to nothing that it was made from.
 class Renewal {
  public:
+  using Place = std::pair<ArrayId, int>;  // With the axis of its steps.
+
+  struct Steps {
+    RangeSet renewed = {};    // To be emptied. Requires an array that was there before the change.
+    bool is_written = false;  // The change writes cells to some of them.
+    bool is_label = false;    // It keeps the cells that it has.
+    std::function<void(CatalogDraft&, ArrayEntry&)> remark = {};
+    std::string run = {};  // From level 8 on, each must keep some of what is written to it.
+  };
+  using Plan = std::map<Place, Steps>;
+
   // `after` has the change's edits, and `state` does not. Fails with kDropped for a write to a
   // dropped step that is not withdrawn, with kInvalidArgument if it publishes a mixed step, and
   // with kLimitExceeded if it is too much for one commit.
@@ -30,26 +42,21 @@ class Renewal {
   Status CheckSomeAreKept(const Catalog& settled) const;
 
  private:
-  class Planner;
-  using Place = std::pair<ArrayId, int>;  // With the axis of its steps.
+  Status AddClears(const LogState& state, const Catalog& after, const CommittedWrite& write);
 
-  struct Steps {
-    RerunMarks marks = {};  // As the change leaves them, had it published nothing.
-    RangeSet renewed = {};
-    RangeSet written = {};
-    RangeSet resumed = {};           // Written for the first time since a second `unpublish`.
-    RangeSet withheld = {};          // They count as not written again.
-    RangeSet published = {};         // By it, or by its run if it is ordered otherwise.
-    std::int64_t last_written = -1;  // Of all its steps, if some `written` ones are renewed.
-    bool is_label = false;           // It keeps its cells.
-    bool is_cleared = false;
-    bool ends_restart = false;  // Its run has published since, even if it has not.
-  };
-
-  Status AddClears(const Catalog& before, const Catalog& after, const CommittedWrite& write);
-
-  std::map<Place, Steps> steps_;
+  Plan steps_;
   std::vector<CommittedWrite::Part> clears_;
+  std::set<Place> cleared_;
+  // By run, the last step of each array that writes renewed ones.
+  std::map<std::string, std::map<ArrayId, std::int64_t>> last_written_;
 };
+
+// Adds the indices of `steps` that are `among` those. False if that makes too many runs.
+bool AddAmong(const Range& steps, const RangeSet& among, RangeSet& to);
+Status TooScattered(const ArrayEntry& array);
+
+bool FillsItsSteps(const CommittedWrite::Part& part, int axis);
+// What it takes to empty them.
+std::int64_t ChunksOfSteps(const ArrayEntry& array, int axis, const RangeSet& steps);
 
 }  // namespace upwell

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
-#include "base/limits.h"
+#include "grid/coverage.h"
 #include "grid/cuts.h"
 
 namespace upwell {
@@ -11,29 +10,6 @@ namespace {
 
 // Writes to further steps are not counted, so those stay mixed.
 constexpr std::size_t kMaxTallies = 1024;
-
-using Bounds = google::protobuf::RepeatedField<std::int64_t>;
-
-RangeSet MarkedRuns(const Bounds& bounds, const RangeSet& within) {
-  RangeSet steps;
-  for (int i = 0; i + 1 < bounds.size(); i += 2) steps.Add(bounds[i], bounds[i + 1]);
-  return steps & within;
-}
-
-// A fingerprint of the cells that the box has in one step, or zero if it has gaps. Those of boxes
-// add up to that of their union just if they do not overlap, whatever their order. So a step of
-// thousands of tiles takes one number.
-std::uint64_t FingerprintOfCells(const Box& box, int axis) {
-  std::uint64_t product = 1;
-  for (int dim = 0; dim < box.rank(); ++dim) {
-    const Range& range = box[dim];
-    if (dim == axis) continue;
-    if (range.step != 1 && range.count() > 1) return 0;
-    const auto edge = [dim](std::int64_t index) { return Checksum(std::to_string(index), dim); };
-    product *= edge(range.start + range.count()) - edge(range.start);
-  }
-  return product;
-}
 
 void DropIdleTallies(RerunMarks& marks) {
   std::erase_if(marks.tallies, [&](const auto& tally) {
@@ -47,32 +23,11 @@ int MarkedAxis(const ArrayEntry& array, const pb::Edit::Steps& unpublish) {
   return unpublish.rerun().has_axis() ? unpublish.rerun().axis() : array.layout->order_dim;
 }
 
-void Supersede(const ArrayEntry& array, const pb::Edit::Steps& unpublish, RerunMarks& marks) {
-  const pb::RerunMarks& given = unpublish.rerun();
-  const int axis = MarkedAxis(array, unpublish);
-  const std::int64_t from = given.has_axis() ? unpublish.marked_from() : unpublish.start();
-  const RangeSet steps(from, array.spec.shape[axis]);
-  const int order = array.layout->order_dim;
-  RangeSet blank = array.steps.unwritten | array.dropped;
-  if (axis != order) blank = blank.Covers(0, array.spec.shape[order]) ? steps : RangeSet();
-  const RangeSet since_last(marks.from.value_or(kMaxExtent), kMaxExtent);
-  const RangeSet written = (steps & since_last) - marks.superseded - blank;
-  const RangeSet doubted = (marks.mixed - marks.superseded) & steps;
-  marks.tallies.erase(marks.tallies.lower_bound(from), marks.tallies.end());
-  if (unpublish.supersedes()) {
-    marks.superseded = (marks.superseded - steps) | (steps - written);
-    marks.mixed = marks.mixed | written;
-    marks.from = std::min(from, marks.from.value_or(from));
-  } else if (!doubted.empty() && doubted.runs().begin()->first == from) {
-    // It vouches for that step alone. Later ones keep their cells too, and are in doubt.
-    const RangeSet kept = (marks.superseded & steps) - blank;
-    marks.superseded = marks.superseded - kept;
-    marks.mixed = (marks.mixed | kept) - RangeSet(from, from + 1);
-  } else {
-    marks.superseded = (marks.superseded - steps) | MarkedRuns(given.superseded(), steps);
-    marks.mixed = (marks.mixed - steps) | MarkedRuns(given.mixed(), steps);
-    if (marks.from >= from) marks.from.reset();
-  }
+RangeSet MarkedRuns(const google::protobuf::RepeatedField<std::int64_t>& bounds,
+                    const RangeSet& within) {
+  RangeSet steps;
+  for (int i = 0; i + 1 < bounds.size(); i += 2) steps.Add(bounds[i], bounds[i + 1]);
+  return steps & within;
 }
 
 void TallyWrite(const Coords& shape, const Box& box, int axis, RerunMarks& marks) {
@@ -111,11 +66,14 @@ void NotePublished(const RangeSet& steps, RerunMarks& marks) {
   if (marks.from < steps.stop()) marks.from.reset();
 }
 
+bool Meets(const RerunMarks& marks, const Range& steps) {
+  return marks.superseded.Touches(steps) || marks.mixed.Touches(steps) ||
+         marks.blank.Touches(steps) || (marks.asked && marks.asked->Touches(steps));
+}
+
 bool MeetsMarks(const ArrayEntry& array, const Box& box) {
-  return std::ranges::any_of(array.steps.reruns, [&](const auto& own) {
-    const auto& [axis, marks] = own;
-    return marks.superseded.Touches(box[axis]) || marks.mixed.Touches(box[axis]);
-  });
+  return std::ranges::any_of(array.steps.reruns,
+                             [&](const auto& own) { return Meets(own.second, box[own.first]); });
 }
 
 }  // namespace upwell

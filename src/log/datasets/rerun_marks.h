@@ -1,5 +1,5 @@
-// What an `unpublish`, and the writes after it, make of an array's marks along one axis.
-// log/datasets/renewal.h applies them to a whole change.
+// Reads and edits an array's marks along one axis. log/datasets/attempts.h says what a change makes
+// of them.
 #pragma once
 
 #include "log/records/records.pb.h"
@@ -10,9 +10,9 @@ namespace upwell {
 // The axis that the edit marks, which may be none of the array's.
 int MarkedAxis(const ArrayEntry& array, const pb::Edit::Steps& unpublish);
 
-// A restart supersedes its steps. But if nothing has been published since the last one, it may be
-// a slow rank's call or a second crash. So what was written in between stays, and is mixed.
-void Supersede(const ArrayEntry& array, const pb::Edit::Steps& unpublish, RerunMarks& marks);
+// Those of the runs in `bounds` that lie `within`.
+RangeSet MarkedRuns(const google::protobuf::RepeatedField<std::int64_t>& bounds,
+                    const RangeSet& within);
 
 // A mixed step that keeps its cells is whole again once writes have covered it: one by itself, or
 // several that do not overlap.
@@ -27,10 +27,11 @@ template <typename Change>
 void Remark(ArrayEntry& array, int axis, const Change& change) {
   RerunMarks& marks = array.steps.reruns[axis];
   change(marks);
-  if (marks == RerunMarks()) array.steps.reruns.erase(axis);
+  if (marks.empty()) array.steps.reruns.erase(axis);
 }
 
-// Whether a write of `box` may change any of the array's marks.
+// Whether a write to those steps, or of `box`, may change any of the marks.
+bool Meets(const RerunMarks& marks, const Range& steps);
 bool MeetsMarks(const ArrayEntry& array, const Box& box);
 
 }  // namespace upwell

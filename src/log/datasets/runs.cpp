@@ -180,7 +180,7 @@ class RunSettler {
             Code::kInvalidArgument,
             "'{0}' has written steps of the '{1}' of '{2}', so '{3}' cannot get a '{1}' of "
             "its own; make a coordinate before its variables, or put both in a new group",
-            group, dim, former, holder);
+            rights_.MaySee(group) ? group : "an inner group", dim, former, holder);
       }
     }
     if (agrees) return {};

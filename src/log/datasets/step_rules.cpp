@@ -157,6 +157,16 @@ RangeSet WithdrawnSteps(const ArrayEntry& array) {
   return withdrawn;
 }
 
+std::map<std::string, RangeSet> OutdatedSteps(const ArrayEntry& array) {
+  std::map<std::string, RangeSet> outdated;
+  if (!array.steps.late) return outdated;
+  for (const auto& [axis, marks] : array.steps.reruns)
+    outdated[array.spec.dims[axis]] = marks.mixed;
+  outdated[array.spec.order] = StaleSteps(array);
+  std::erase_if(outdated, [](const auto& own) { return own.second.empty(); });
+  return outdated;
+}
+
 Status AdmitsWrite(const ArrayEntry& array, const Box& box) {
   Status admitted = array.Admits(box);
   if (admitted.code() != Code::kDropped) return admitted;
@@ -283,7 +293,9 @@ RangeSet PublishedByAll(const std::vector<std::shared_ptr<const ArrayEntry>>& ar
 }
 
 Status OutdateRestarts(CatalogDraft& draft, const ArrayEntry& newcomer) {
-  if (!KeepsMarks(draft.state()) || !newcomer.steps.late) return {};
+  if (!KeepsMarks(draft.state()) || draft.state().level >= Level::kRelease08 ||
+      !newcomer.steps.late)
+    return {};
   std::vector<ArrayId> found;  // One of each group around it that has withdrawn some of its steps.
   for (std::string group = ParentOf(newcomer.spec.name); !group.empty(); group = ParentOf(group)) {
     draft.now().ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {

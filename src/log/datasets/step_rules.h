@@ -13,6 +13,8 @@
 namespace upwell {
 
 RangeSet WithdrawnSteps(const ArrayEntry& array);
+// By dimension, the steps at which a late variable shows fill, since the model has gone on without.
+std::map<std::string, RangeSet> OutdatedSteps(const ArrayEntry& array);
 // As `ArrayEntry::Admits`, but a withdrawn step may be written again though it was dropped.
 Status AdmitsWrite(const ArrayEntry& array, const Box& box);
 
@@ -38,7 +40,7 @@ bool OnlyLabelsRun(const Catalog& catalog, const std::string& group, const std::
 RangeSet PublishedByAll(const std::vector<std::shared_ptr<const ArrayEntry>>& arrays);
 
 // Has an append that was planned without a late newcomer refused, since it would leave that array's
-// cells under another label.
+// cells under another label. From level 8 on, the log sees to those cells itself.
 Status OutdateRestarts(CatalogDraft& draft, const ArrayEntry& newcomer);
 
 // See `edit::ExpectShape::untouched`.

@@ -26,13 +26,12 @@ struct HistoryBound {
   std::int64_t (*measure)(const Account&);
   std::int64_t most;
   pb::HistorySetting::Want want;
-  // A large delete or rename takes hardly more bytes than its arrays did before, and is just what
-  // must be undone.
-  bool excuses_largest_change = true;
   int most_moments_at_once = INT_MAX;
 };
 
-// Of the changes that have moments, the one that left the most. The newest, if several did.
+// Of the changes that have moments, the one that left the most. The newest, if several did. It is
+// excused, since a large delete or rename takes hardly more bytes than its arrays did before, and
+// is just what must be undone.
 Version LargestChange(const Catalog& catalog, const HistoryBound& bound) {
   std::pair<std::int64_t, Version> largest;
   std::pair<std::int64_t, Version> change;
@@ -158,7 +157,7 @@ void FitWithin(const MomentBook& book, const HistoryBound& bound) {
   if (bound.measure(catalog.history().ledger().total()) <= bound.most) return;
   std::optional<Version> excused;
   for (int i = 0; i < bound.most_moments_at_once && catalog.moments().size() > 1; ++i) {
-    if (bound.excuses_largest_change && !excused) excused = LargestChange(catalog, bound);
+    if (!excused) excused = LargestChange(catalog, bound);
     const MomentPtr moment = OldestOfHeaviest(catalog, bound, excused);
     if (!moment) return;
     book.GiveWay(moment, moment->subject, bound.want);
@@ -196,10 +195,11 @@ bool KeepHistoryWithinLimits(const MomentBook& book,
             {.measure = [](const Account& one) { return one.former_bytes + one.moment_bytes; },
              .most = kCatalogBytesOfMoments,
              .want = pb::HistorySetting::CATALOG});
-  FitWithin(book, {.measure = [](const Account& one) { return one.moments; },
-                   .most = kMaxMoments,
-                   .want = pb::HistorySetting::CATALOG,
-                   .excuses_largest_change = false});
+  while (std::ssize(book.catalog.moments()) > kMaxMoments) {
+    const MomentPtr moment =
+        book.catalog.moments().at(book.catalog.history().ledger().OldestOfMostMoments());
+    book.GiveWay(moment, moment->subject, pb::HistorySetting::CATALOG);
+  }
   return book.catalog.moments().size() < count;
 }
 

@@ -304,6 +304,7 @@ class Reverter {
     entry.length_unleased = latest.length_unleased;
     entry.steps.restarts = latest.steps.restarts;
     entry.steps.withdrawals = latest.steps.withdrawals;
+    entry.steps.turns = latest.steps.turns;
     entry.marked_at = latest.marked_at;
     entry.spec.keep_bits = latest.spec.keep_bits;  // Only the rise to level 6 changes it.
     entry.reverted_at = latest.reverted_at;

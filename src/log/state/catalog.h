@@ -36,15 +36,34 @@ struct Geometry {
   Box InsideOf(const ChunkKey& chunk) const;
 };
 
-// What log/datasets/rerun_marks.h keeps of an array's steps along one axis, from level 7 on.
+// Which attempt an array's steps along one axis are from, from level 7 on. Attempts are only ever
+// compared with the newest, so they need no numbers. See log/datasets/attempts.h.
 struct RerunMarks {
-  RangeSet superseded;  // To be emptied by their next write.
-  RangeSet mixed;       // They have cells of an earlier run than the rest, so cannot be published.
+  RangeSet superseded = {};  // All their cells are from before the restart. A write empties them.
+  RangeSet mixed = {};       // Outdated: they have cells from before the attempt that has begun.
   // Of the mixed steps that are not superseded: a fingerprint of the cells that were written again.
-  std::map<std::int64_t, std::uint64_t> tallies;
-  std::optional<std::int64_t> from;  // Where it restarted, until it publishes a step from there on.
+  std::map<std::int64_t, std::uint64_t> tallies = {};
+  // Where it restarted, until it publishes a step from there on.
+  std::optional<std::int64_t> from = {};
+  // A new attempt has been asked for there, and has yet to begin. Marks of level 7 do not say.
+  std::optional<RangeSet> asked = {};
+  RangeSet blank = {};  // Known to hold no cells. Only along another axis than the array's order.
 
+  bool empty() const {
+    return superseded.empty() && mixed.empty() && tallies.empty() && !from && blank.empty() &&
+           (!asked || asked->empty());
+  }
   bool operator==(const RerunMarks&) const = default;
+};
+
+// Steps that came to mean something else, as they were withdrawn or given other times. From level 8
+// on. See log/datasets/ticket_rules.h.
+struct Turn {
+  int axis = 0;
+  Range steps;
+  Version version{};
+
+  bool operator==(const Turn&) const = default;
 };
 
 // What log/datasets/step_rules.h keeps of an array's steps, from level 4 on.
@@ -60,6 +79,7 @@ struct StepMarks {
   std::map<std::int64_t, Version> withdrawals;
   std::map<int, RerunMarks> reruns;  // By axis: its order, or the steps of its run.
   RangeSet redated;                  // From level 7 on. As in `ArrayInfo`.
+  std::vector<Turn> turns = {};      // The last few, oldest first.
 
   const RerunMarks& RerunAlong(int axis) const {
     static const RerunMarks none;

@@ -57,12 +57,12 @@ void CatalogHistory::AddSnapshot(const std::string& subject, Version version,
   Viewers& viewers = snapshots_.Edit({subject, version});
   if (moment && viewers.moment) {
     by_left_out_.Erase({subject, DigestOfLeftOut(viewers.moment.get()), version});
-    ledger_.CountMoment(subject, BytesOfMoment(*viewers.moment), -1);
+    ledger_.CountMoment(subject, version, BytesOfMoment(*viewers.moment), -1);
   }
   by_left_out_.Set({subject, DigestOfLeftOut(moment.get()), version}, moment);
   viewers.has_snapshot |= !moment;
   if (!moment) return RecountNamesIn(subject, version);
-  ledger_.CountMoment(subject, BytesOfMoment(*moment), 1);
+  ledger_.CountMoment(subject, version, BytesOfMoment(*moment), 1);
   viewers.moment = std::move(moment);
 }
 
@@ -73,7 +73,7 @@ void CatalogHistory::RemoveSnapshot(const std::string& subject, Version version,
   by_left_out_.Erase({subject, DigestOfLeftOut(moment.get()), version});
   if (!viewers.has_snapshot && !viewers.moment) snapshots_.Erase({subject, version});
   if (moment) {
-    ledger_.CountMoment(subject, BytesOfMoment(*moment), -1);
+    ledger_.CountMoment(subject, version, BytesOfMoment(*moment), -1);
   } else {
     RecountEndedSince(subject, version);
   }
@@ -87,18 +87,38 @@ void CatalogHistory::RemoveSnapshot(const std::string& subject, Version version,
   const auto next = snapshots_.lower_bound({subject, version});
   const bool has_next =
       next != snapshots_.end() && next->first.first == subject && sees_as_much(next->second);
-  // A moment is old when it ends, so most of the later entries are other subjects'.
   if (is_moment && !has_next) return ForgetUnseen(subject, version);
-  const Version stop = has_next ? After(next->first.second) : kLatest;
-  std::vector<Entry> unseen;
-  for (auto entry = by_until_.lower_bound({version, ""});
-       entry != by_until_.end() && entry->first.first < stop; ++entry) {
-    const FormerEntry& former = *entry->second.entry;
-    if (IsWithin(former.name, subject) && !NewestViewer(former.name, former.until)) {
-      unseen.push_back(entry->second.entry);
-    }
-  }
+  std::vector<Entry> unseen =
+      EndedWithin(subject, version, has_next ? next->first.second : kLatest);
+  std::erase_if(
+      unseen, [this](const Entry& one) { return NewestViewer(one->name, one->until).has_value(); });
   for (const Entry& former : unseen) Remove(*former);
+}
+
+// The subject may have few entries among many that ended then, or the other way round.
+std::vector<CatalogHistory::Entry> CatalogHistory::EndedWithin(const std::string& subject,
+                                                               Version first, Version last) const {
+  std::vector<Entry> found;
+  const auto look = [&](const Entry& former) {
+    if (first <= former->until && former->until <= last && IsWithin(former->name, subject))
+      found.push_back(former);
+  };
+  if (CountWithin(subject) <
+      by_until_.CountBefore({last, ""}) - by_until_.CountBefore({first, ""})) {
+    for (const auto& [from, stop] :
+         {std::pair(subject, subject + '\0'), std::pair(subject + '/', subject + char{'/' + 1})}) {
+      for (auto entry = by_name_.lower_bound({from, Version{}});
+           entry != by_name_.end() && entry->first.first < stop; ++entry) {
+        look(entry->second);
+      }
+    }
+    return found;
+  }
+  for (auto entry = by_until_.lower_bound({first, ""});
+       entry != by_until_.end() && entry->first.first <= last; ++entry) {
+    look(entry->second.entry);
+  }
+  return found;
 }
 
 void CatalogHistory::ForgetUnseen(const std::string& name, Version through) {
@@ -165,13 +185,9 @@ void CatalogHistory::RecountNamesIn(const std::string& subject, Version version)
 }
 
 void CatalogHistory::RecountEndedSince(const std::string& subject, Version version) {
-  const Version next = NextTakenOf(subject, version);
-  const auto ended = by_until_;
-  for (auto entry = ended.lower_bound({After(version), ""});
-       entry != ended.end() && entry->first.first <= next; ++entry) {
-    const FormerEntry& former = *entry->second.entry;
-    if (!entry->second.is_in_ledger && IsWithin(former.name, subject) && !IsSeenByUser(former))
-      SetInLedger(former, true);
+  for (const Entry& former : EndedWithin(subject, After(version), NextTakenOf(subject, version))) {
+    if (!by_until_.at({former->until, former->name}).is_in_ledger && !IsSeenByUser(*former))
+      SetInLedger(*former, true);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/persistent_map.h"
@@ -100,6 +101,8 @@ class CatalogHistory {
   };
 
   void Remove(const FormerEntry& former);
+  // The entries at and below the subject that edits from `first` to `last` have left.
+  std::vector<Entry> EndedWithin(const std::string& subject, Version first, Version last) const;
   // Like `NextSnapshotOver`, for those that users took of exactly that subject.
   Version NextTakenOf(const std::string& subject, Version version) const;
   bool IsSeenByUser(const FormerEntry& former) const;

@@ -36,8 +36,10 @@ std::int64_t ChargeFor(const ArrayEntry& array) {
     bytes += 16 * std::ssize(marks->runs());
   for (const auto& [axis, marks] : array.steps.reruns) {
     bytes += 16 * (std::ssize(marks.superseded.runs()) + std::ssize(marks.mixed.runs()) +
-                   std::ssize(marks.tallies));
+                   std::ssize(marks.tallies) + std::ssize(marks.blank.runs()) +
+                   (marks.asked ? std::ssize(marks.asked->runs()) : 0));
   }
+  bytes += 32 * std::ssize(array.steps.turns);
   for (const std::string& dim : spec.dims) bytes += 2 * std::ssize(dim);
   if (array.source) bytes += static_cast<std::int64_t>(array.source->ByteSizeLong());
   for (const SecondLayout& layout : array.layouts) {

@@ -12,14 +12,12 @@ namespace upwell {
 namespace {
 
 constexpr std::int64_t kPageBytes = kMiB;
-// A page ends with the entry that fills it, which may be a whole snapshot from level 1.
-constexpr std::size_t kMaxPageBytes = 64 * kMiB;
 constexpr int kCompressionLevel = 1;
 
+// A page ends with the entry that fills it, however large that is.
 Result<pb::Catalog> ReadPage(const std::string& page) {
   std::size_t size_bytes = 0;
-  if (blosc_cbuffer_validate(page.data(), page.size(), &size_bytes) == 0 &&
-      size_bytes <= kMaxPageBytes) {
+  if (blosc_cbuffer_validate(page.data(), page.size(), &size_bytes) == 0) {
     std::string text(size_bytes, 0);
     pb::Catalog entries;
     if (blosc_decompress_ctx(page.data(), text.data(), text.size(), 1) == std::ssize(text) &&

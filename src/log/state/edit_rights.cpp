@@ -106,6 +106,28 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
   return rights.CheckAdminister();
 }
 
+Status ToldTo(const Rights& rights, std::string_view name, const Status& verdict) {
+  if (verdict.ok() || rights.MaySee(name)) return verdict;
+  return {verdict.code(),
+          "this does not fit another array of the dataset, which the user may not list; someone "
+          "who may read the whole dataset is told why",
+          verdict.cause()};
+}
+
+Status CheckSeesArraysOf(const Rights& rights, const Catalog& catalog, const pb::Change& change) {
+  if (rights.MayRead("")) return {};
+  const auto check = [&](std::uint64_t id) {
+    const auto array = catalog.Find(ArrayId{id});
+    return array ? rights.CheckSeeFound(array->spec.name) : Status();
+  };
+  for (const pb::Edit& edit : change.edits()) UPWELL_TRY(check(edit.expect_shape().array()));
+  for (const pb::Part& part : change.parts()) UPWELL_TRY(check(part.array()));
+  for (const pb::Change& prepared : change.prepared()) {
+    for (const pb::Part& part : prepared.parts()) UPWELL_TRY(check(part.array()));
+  }
+  return {};
+}
+
 Status CheckPlaces(const Rights& rights, const pb::Attach& attach) {
   for (const pb::SourcePart& part : attach.source().top().parts()) {
     UPWELL_LET(confined, rights.Confine(part.path()));

@@ -19,4 +19,12 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
 // the manifest's other pages were stored by a node.
 Status CheckPlaces(const Rights& rights, const pb::Attach& attach);
 
+// A change may also bear on arrays that it does not name, such as the others of its run. Gives a
+// verdict about one of those, but without its text unless the author may see `name`.
+Status ToldTo(const Rights& rights, std::string_view name, const Status& verdict);
+
+// Fails if the change writes to, or has a condition on, an array that the author may not see. Ids
+// are easy to guess, and any other refusal might tell that array's name or state.
+Status CheckSeesArraysOf(const Rights& rights, const Catalog& catalog, const pb::Change& change);
+
 }  // namespace upwell

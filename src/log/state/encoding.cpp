@@ -44,7 +44,7 @@ void Encode(const SecondLayout& second, pb::SecondLayout* out) {
 Result<std::shared_ptr<const Layout>> DecodeLayout(const ArraySpec& spec, const auto& placement,
                                                    std::int64_t shard_count,
                                                    std::int64_t slice_steps = 0) {
-  UPWELL_TRY(CheckSpec(spec));
+  UPWELL_TRY(CheckForm(spec));
   Layout layout = LayoutOf(spec, ArrayId{placement.id()});
   std::int64_t& steps = layout.chunk_shape[layout.order_dim];
   if (slice_steps > 0 && slice_steps < steps) {
@@ -73,6 +73,8 @@ void EncodeRerun(int axis, const RerunMarks& marks, pb::RerunMarks& out) {
     out.add_tallies(fingerprint);
   }
   if (marks.from) out.set_from(*marks.from);
+  if (marks.asked) EncodeRuns(*marks.asked, out.mutable_asked()->mutable_bounds());
+  EncodeRuns(marks.blank, out.mutable_blank());
 }
 
 RerunMarks DecodeRerun(const pb::RerunMarks& encoded) {
@@ -82,6 +84,8 @@ RerunMarks DecodeRerun(const pb::RerunMarks& encoded) {
   for (int i = 0; i + 1 < encoded.tallies_size(); i += 2)
     marks.tallies[static_cast<std::int64_t>(encoded.tallies(i))] = encoded.tallies(i + 1);
   if (encoded.has_from()) marks.from = encoded.from();
+  if (encoded.has_asked()) marks.asked = DecodeRuns(encoded.asked().bounds());
+  marks.blank = DecodeRuns(encoded.blank());
   return marks;
 }
 
@@ -124,6 +128,13 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   out->set_own_window(entry.own_window);
   for (const auto& [axis, marks] : entry.steps.reruns) EncodeRerun(axis, marks, *out->add_reruns());
   EncodeRuns(entry.steps.redated, out->mutable_redated());
+  for (const Turn& turn : entry.steps.turns) {
+    pb::Turn& encoded = *out->add_turns();
+    encoded.set_axis(turn.axis);
+    encoded.set_start(turn.steps.start);
+    encoded.set_stop(turn.steps.stop);
+    encoded.set_version(Raw(turn.version));
+  }
   out->set_late(entry.steps.late);
   EncodeRuns(entry.steps.unlabelled, out->mutable_unlabelled());
   for (const auto& [from, version] : entry.steps.withdrawals) {
@@ -228,6 +239,12 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
       return Error(Code::kInvalidArgument, "array '{}' has malformed marks", spec.name);
     reruns[marks.axis()] = DecodeRerun(marks);
   }
+  std::vector<Turn> turns;
+  for (const pb::Turn& turn : entry.turns()) {
+    if (turn.axis() < 0 || turn.axis() >= layout->rank)
+      return Error(Code::kInvalidArgument, "array '{}' has malformed marks", spec.name);
+    turns.push_back({turn.axis(), {turn.start(), turn.stop()}, Version{turn.version()}});
+  }
   std::map<std::int64_t, Version> withdrawals;
   for (int i = 0; i + 1 < entry.withdrawals_size(); i += 2)
     withdrawals[entry.withdrawals(i)] = static_cast<Version>(entry.withdrawals(i + 1));
@@ -257,7 +274,8 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                 .unlabelled = DecodeRuns(entry.unlabelled()),
                 .withdrawals = std::move(withdrawals),
                 .reruns = std::move(reruns),
-                .redated = DecodeRuns(entry.redated())},
+                .redated = DecodeRuns(entry.redated()),
+                .turns = std::move(turns)},
       .window_group = entry.window_group(),
       .own_window = entry.own_window(),
       .marked_at = Version{entry.marked_at()},

@@ -21,6 +21,8 @@ void Encode(const ArraySpec& spec, pb::Spec* out);
 ArraySpec Decode(const pb::Spec& spec);
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out);
+// Takes whatever the log can make, or no node could load its state. So it checks only the form, and
+// leaves the limits to the edits.
 Result<ArrayEntry> Decode(const pb::ArrayEntry& entry);
 
 // Tells a snapshot from any that a cluster takes after it is put back to a copy. It does not give

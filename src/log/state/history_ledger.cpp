@@ -30,10 +30,20 @@ void HistoryLedger::CountFormer(const std::string& name, Version until, std::int
   Post(by_change_, key, change);
 }
 
-void HistoryLedger::CountMoment(const std::string& subject, std::int64_t bytes, std::int64_t sign) {
+void HistoryLedger::CountMoment(const std::string& subject, Version version, std::int64_t bytes,
+                                std::int64_t sign) {
+  if (const auto rank = RankOf(subject)) by_rank_.Erase(*rank);
   const Account change{.moments = sign, .moment_bytes = sign * bytes};
   Post(total_, change);
   Post(by_subject_, subject, change);
+  sign > 0 ? moments_.Set({subject, version}, true) : moments_.Erase({subject, version});
+  if (const auto rank = RankOf(subject)) by_rank_.Set(*rank, true);
+}
+
+std::optional<HistoryLedger::Rank> HistoryLedger::RankOf(const std::string& subject) const {
+  const auto oldest = moments_.lower_bound({subject, Version{}});
+  if (oldest == moments_.end() || oldest->first.first != subject) return std::nullopt;
+  return Rank{-by_subject_.at(subject).moments, {oldest->first.second, subject}};
 }
 
 }  // namespace upwell

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -27,17 +28,30 @@ class HistoryLedger {
 
   // `sign` is 1 for one that comes, and -1 for one that goes.
   void CountFormer(const std::string& name, Version until, std::int64_t bytes, std::int64_t sign);
-  void CountMoment(const std::string& subject, std::int64_t bytes, std::int64_t sign);
+  void CountMoment(const std::string& subject, Version version, std::int64_t bytes,
+                   std::int64_t sign);
 
   const Account& total() const { return total_; }
   const auto& by_subject() const { return by_subject_; }
   // Only the former entries, by the version of the change that left them, and by subject.
   const auto& by_change() const { return by_change_; }
+  // The version and subject of the oldest moment among the subjects that have the most. Requires
+  // that there is one.
+  const std::pair<Version, std::string>& OldestOfMostMoments() const {
+    return by_rank_.begin()->first.second;
+  }
 
  private:
+  // A subject's count of moments, negated, and then its oldest.
+  using Rank = std::pair<std::int64_t, std::pair<Version, std::string>>;
+
+  std::optional<Rank> RankOf(const std::string& subject) const;
+
   Account total_;
   PersistentMap<std::string, Account> by_subject_;
   PersistentMap<std::pair<Version, std::string>, Account> by_change_;
+  PersistentMap<std::pair<std::string, Version>, bool> moments_;
+  PersistentMap<Rank, bool> by_rank_;
 };
 
 }  // namespace upwell

@@ -15,6 +15,7 @@
 #include "base/status.h"
 #include "log/records/label_digests.h"
 #include "log/records/part_ends.h"
+#include "log/records/ticket_basis.h"
 #include "log/state/catalog_rules.h"
 #include "log/state/encoding.h"
 
@@ -196,12 +197,19 @@ Status CheckAssumedLabels(const std::vector<pb::Edit>& edits) {
 
 // Thousands of tickets need one condition on each array's withdrawals.
 void MergeWithdrawalConditions(std::vector<pb::Edit>& edits) {
-  std::map<std::pair<std::uint64_t, std::uint64_t>, std::int64_t> stops;
-  for (const pb::Edit& edit : edits) {
+  std::map<std::tuple<std::uint64_t, std::uint64_t, std::string>, pb::Edit::ExpectShape> merged;
+  for (pb::Edit& edit : edits) {
     const pb::Edit::ExpectShape& expected = edit.expect_shape();
     if (expected.steps_stop() == 0) continue;
-    std::int64_t& stop = stops[{expected.array(), expected.last_withdrawal()}];
-    stop = std::max(stop, expected.steps_stop());
+    pb::Edit::ExpectShape& all =
+        merged[{expected.array(), expected.last_withdrawal(), KeyOfBasis(expected.basis())}];
+    all.set_array(expected.array());
+    all.set_last_withdrawal(expected.last_withdrawal());
+    all.set_steps_stop(std::max(all.steps_stop(), expected.steps_stop()));
+    if (!expected.has_basis()) continue;
+    if (!all.has_basis()) *all.mutable_basis() = expected.basis();
+    JoinBases(expected.basis(), *all.mutable_basis());
+    edit.mutable_expect_shape()->clear_basis();
   }
   // The labels and ends stay, since ranks that one node has combined meet the others later.
   std::erase_if(edits, [](const pb::Edit& edit) {
@@ -209,12 +217,8 @@ void MergeWithdrawalConditions(std::vector<pb::Edit>& edits) {
            edit.expect_shape().ends_size() == 0 && !edit.expect_shape().has_grown_from() &&
            edit.expect_shape().label_indices_size() == 0;
   });
-  for (const auto& [key, stop] : stops) {
-    pb::Edit::ExpectShape& expected = *edits.emplace_back().mutable_expect_shape();
-    expected.set_array(key.first);
-    expected.set_last_withdrawal(key.second);
-    expected.set_steps_stop(stop);
-  }
+  for (const auto& [key, expected] : merged)
+    *edits.emplace_back().mutable_expect_shape() = expected;
 }
 
 }  // namespace

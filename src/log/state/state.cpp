@@ -91,8 +91,13 @@ bool LogState::LacksSecondMachine(const ShardEntry& shard) const {
     if (first == nullptr) first = &seat;
     if (&seat != first && !ShareMachine(first->node, seat.node)) return false;
   }
-  return !ShareMachine(shard.home_owner, shard.home_second) &&
-         !Sabotaged("two-copies-on-one-machine");
+  if (Sabotaged("two-copies-on-one-machine")) return false;
+  if (!ShareMachine(shard.home_owner, shard.home_second)) return true;
+  // The homes come to share a machine if one of them moves, and may stay so while others are down.
+  return level >= Level::kRelease08 && std::ranges::any_of(nodes, [&](const auto& node) {
+           return !node.second.draining && node.second.member != MemberId{} &&
+                  !ShareMachine(shard.home_owner, node.first);
+         });
 }
 
 bool LogState::HasExpired(const pb::Change& change) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "log/records/region_lists.h"
 
@@ -135,8 +136,9 @@ std::pair<bool, bool> GoOnFilling(HistoryState& history, const CommittedWrite::P
   return {was_dense, is_dense};
 }
 
+// A filling must list all that its steps hold, so none begins where an earlier part has written.
 std::pair<bool, bool> FillBlankSteps(LogState& state, const CommittedWrite& write,
-                                     const CommittedWrite::Part& part) {
+                                     const CommittedWrite::Part& part, bool follows_a_part) {
   const Version version = write.version;
   HistoryState& history = state.history;
   const ArrayId id = part.array->id();
@@ -155,7 +157,8 @@ std::pair<bool, bool> FillBlankSteps(LogState& state, const CommittedWrite& writ
   const bool joins_boxes = state.level >= Level::kRelease06;
   // Any later write to steps that this change has published is an overwrite.
   const auto* array = state.catalog->arrays.Get(id);
-  if (joins_boxes && array != nullptr && (*array)->published.Covers(steps.start, steps.stop)) {
+  const bool is_published = array != nullptr && (*array)->published.Covers(steps.start, steps.stop);
+  if ((joins_boxes && is_published) || (state.level >= Level::kRelease08 && follows_a_part)) {
     return {false, write.parts.size() > kMaxPartsOfSparseWrite ||
                        AreDense(part.box.cell_count(), all_cells)};
   }
@@ -194,20 +197,27 @@ void WriteTracker::Judge(LogState& state, const Catalog& before, const Committed
                          bool is_revert) {
   HistoryState& history = state.history;
   verdicts_.clear();
+  std::map<ArrayId, RangeSet> written;
   for (const CommittedWrite::Part& part : write.parts) {
-    auto& [since, was_dense, is_dense] = verdicts_.emplace_back();
+    auto& [since, was_dense, is_dense, dense_steps] = verdicts_.emplace_back();
     const auto* old = before.arrays.Get(part.array->id());
-    const Range& steps = part.box[part.array->layout->order_dim];
+    const Range steps = dense_steps = part.box[part.array->layout->order_dim];
+    RangeSet& earlier = written[part.array->id()];
+    const bool follows_a_part = earlier.Touches({steps.start, steps.stop});
+    if (part.box.cell_count() > 0 && !part.clears()) earlier.Add(steps.start, steps.stop);
     if (part.box.cell_count() == 0 || (old != nullptr && (*old)->original != ArrayId{})) {
       since = kLatest;  // A revert has second layouts follow by themselves.
       was_dense = true;
     } else if (!is_revert && (old == nullptr || AreBlank(**old, steps))) {
       since = write.version;
       is_dense = state.level < Level::kRelease06;
-      if (!part.clears()) std::tie(was_dense, is_dense) = FillBlankSteps(state, write, part);
+      if (!part.clears())
+        std::tie(was_dense, is_dense) = FillBlankSteps(state, write, part, follows_a_part);
       was_dense &= state.level >= Level::kRelease06;
     } else if (const auto place = is_revert ? std::nullopt : FillingFor(history, **old, part.box)) {
-      since = Version{history.regions.at(part.array->id())->fillings(*place).began()};
+      const Filling& filling = history.regions.at(part.array->id())->fillings(*place);
+      since = Version{filling.began()};
+      if (state.level >= Level::kRelease08) dense_steps = {filling.start(), filling.stop()};
       std::tie(was_dense, is_dense) = GoOnFilling(history, part, *place);
     } else {
       EndFillings(history, part.array->id(), steps);
@@ -227,16 +237,26 @@ void WriteTracker::Record(LogState& state, const CommittedWrite& write) const {
     if (is_new) answer->second = AreBlankInEverySnapshot(catalog, id, steps);
     return answer->second;
   };
+  std::set<ArrayId> unfilled;
   for (std::size_t i = 0; i < write.parts.size(); ++i) {
     const CommittedWrite::Part& part = write.parts[i];
-    const auto& [since, was_dense, is_dense] = verdicts_[i];
+    const auto& [since, was_dense, is_dense, dense_steps] = verdicts_[i];
     const bool is_new = since > newest_moment;
     // The write that made these steps dense has recorded all of them.
-    if ((is_new && was_dense) || !MaySnapshotSee(catalog, part.array->id())) continue;
-    const Range& steps = part.box[part.array->layout->order_dim];
-    AddRegion(EditRegions(state.history, part.array->id()),
-              is_new && are_blank(part.array->id(), steps),
-              is_dense && !was_dense ? WholeSteps(*part.array, steps.start, steps.stop) : part.box,
+    const ArrayId id = part.array->id();
+    if ((is_new && was_dense && !unfilled.contains(id)) || !MaySnapshotSee(catalog, id)) continue;
+    const bool takes_steps = is_dense && !was_dense;
+    Range steps = part.box[part.array->layout->order_dim];
+    if (takes_steps && steps != dense_steps) {
+      if (is_new && are_blank(id, dense_steps)) {
+        steps = dense_steps;
+      } else {  // A revert would have to copy them all, so further writes are recorded one by one.
+        EndFillings(state.history, id, dense_steps);
+        unfilled.insert(id);
+      }
+    }
+    AddRegion(EditRegions(state.history, id), is_new && are_blank(id, steps),
+              takes_steps ? WholeSteps(*part.array, steps.start, steps.stop) : part.box,
               {state.level, write.version, newest_moment});
   }
   if (state.level < Level::kRelease07) return;
@@ -261,6 +281,12 @@ WrittenSince RegionsSince(const HistoryState& history, ArrayId array, Version mo
   };
   return {later((*regions)->added()), later((*regions)->changed()),
           Version{(*regions)->last_write()}};
+}
+
+void ForgetFillings(HistoryState& history) {
+  for (const auto all = history.regions; const auto& [id, regions] : all) {
+    if (regions->fillings_size() > 0) EditRegions(history, id).clear_fillings();
+  }
 }
 
 void ForgetNeedlessRegions(LogState& state) {

@@ -26,6 +26,7 @@ class WriteTracker {
     Version filled_since{};  // When its steps were first written. Zero if it overwrites.
     bool was_dense = false;  // Whether its steps count as written all over, before it and after.
     bool is_dense = false;
+    Range dense_steps;  // Which those are. They may be more than the part's own.
   };
   std::vector<Verdict> verdicts_;  // For each part.
 };
@@ -37,6 +38,10 @@ struct WrittenSince {
   Version last_write{};  // Zero unless it has had so many regions that they may have been joined.
 };
 WrittenSince RegionsSince(const HistoryState& history, ArrayId array, Version moment);
+
+// Call when the level rises to 8, since lower ones may have left out boxes. Any further write to
+// those steps then counts as an overwrite.
+void ForgetFillings(HistoryState& history);
 
 // Takes time in proportion to what is remembered, so it is for checkpoints.
 void ForgetNeedlessRegions(LogState& state);

@@ -26,19 +26,18 @@ Task<Result<Account>> AccessControl::FindUser(std::string token) {
                     .grant = entry->grant};
 }
 
-// Rights follow an array when it is renamed, also into its snapshots. One that has been deleted
-// goes by its last name.
+// Rights follow an array when it is renamed, and one that has been deleted goes by its last name.
+// In a snapshot, the name that it had there counts as well, so that a rename discloses no past.
 Status AccessControl::Check(const Account& account, const Subject& subject) const {
   UPWELL_LET(rights, RightsOf(log_.state(), account));
   if (subject.array == ArrayId{} || rights.MayRead("")) return {};
   const Catalog& present = *log_.state().catalog;
   auto array = present.Find(subject.array);
-  if (!array && !subject.snapshot.empty()) {
-    const auto* snapshot = present.snapshots.Get(subject.snapshot);
-    if (snapshot == nullptr) {
-      return Error(Code::kNotFound, "snapshot '{}' has been released", subject.snapshot);
-    }
+  if (const auto* snapshot = present.snapshots.Get(subject.snapshot)) {
     array = present.Find(subject.array, **snapshot);
+    if (array) UPWELL_TRY(rights.CheckReadFound(array->spec.name));
+  } else if (!array && !subject.snapshot.empty()) {
+    return Error(Code::kNotFound, "snapshot '{}' has been released", subject.snapshot);
   }
   if (!array) return NoSuchArray(subject.array);
   return rights.CheckReadFound(present.LatestName(Raw(subject.array), array->spec.name));

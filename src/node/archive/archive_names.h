@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "log/state/eras.h"
 #include "log/state/state.h"
 #include "runtime/archive.h"
 
@@ -44,11 +45,5 @@ bool IsSoundRecoveryPoint(const Bytes& object);
 // These require a sound object. The first gives zero for a point that needs no base.
 Version BaseOfRecoveryPoint(const Bytes& object);
 Result<LogState> DecodeRecoveryPoint(const Bytes& object, const Catalog& base = {});
-
-// Each era's versions start here, above all of the one before.
-inline Version FirstVersionOfEra(std::uint32_t era) { return Version{std::uint64_t{era} << 48}; }
-inline std::uint32_t EraOf(Version version) {
-  return static_cast<std::uint32_t>(Raw(version) / Raw(FirstVersionOfEra(1)));
-}
 
 }  // namespace upwell

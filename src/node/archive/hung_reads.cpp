@@ -15,6 +15,7 @@ Status CutOff() { return {Code::kUnavailable, "the archive does not answer this 
 
 Task<Result<Bytes>> HungReads::Watch(std::string name, std::int64_t offset, Duration patience,
                                      Task<Result<Bytes>> read) {
+  if (suspects_.contains(name)) wanted_.insert(name);
   UPWELL_CO_TRY(Check(name));
   // Those that queued behind a late one would each wait as long again.
   if (Now() < refusing_until_) co_return CutOff();
@@ -50,6 +51,10 @@ Task<> HungReads::Examine(std::string name, std::int64_t offset, Duration patien
     for (Duration wait = patience + kSlownessFactor * (Now() - began);; wait *= 2) {
       probes.Spawn(Probe(name, offset, answered));
       if (co_await answered.Wait(Now() + wait)) break;
+      // Its chunks may have been archived again, and a store need not answer for what is deleted.
+      if (suspects_[name] != kNever && wanted_.erase(name) == 0) {
+        if (const Result<bool> listed = co_await is_listed_(name); listed.ok() && !*listed) break;
+      }
       if (suspects_[name] == kNever && (co_await look_()).ok() && !answered.ready())
         suspects_[name] = Now();
     }
@@ -58,12 +63,17 @@ Task<> HungReads::Examine(std::string name, std::int64_t offset, Duration patien
   }
   co_await Sleep(patience + kSlownessFactor * (Now() - began));
   suspects_.erase(name);
+  wanted_.erase(name);
 }
 
 Task<> HungReads::Probe(std::string name, std::int64_t offset, Future<bool> answered) {
-  while ((co_await store_.Get(name, offset, 1)).code() == Code::kUnavailable) {
+  for (;; co_await Sleep(kProbePause)) {
+    const Code code = (co_await store_.Get(name, offset, 1)).code();
+    // A store that keeps its index apart from its data still lists an object that it has lost.
+    Result<bool> fails = code == Code::kUnavailable;
+    if (code == Code::kNotFound) fails = co_await is_listed_(name);
+    if (!fails.ok() || !*fails) break;
     failing_.insert(name);
-    co_await Sleep(kProbePause);
   }
   answered.Set(true);
 }
@@ -73,6 +83,10 @@ Status HungReads::Check(const std::string& name) const {
   if (suspect == suspects_.end() || suspect->second == kNever) return {};
   return Error(Code::kUnavailable, "the archive's object {} does not answer, although others do",
                name);
+}
+
+Task<> HungReads::AwaitVerdict(std::string name) const {
+  while (suspects_.contains(name) && Check(name).ok()) co_await Sleep(kLateReadPoll);
 }
 
 Duration HungReads::longest_hang() const {

@@ -15,9 +15,10 @@ namespace upwell {
 // their turns and their memory from all others. So they fail instead, until it answers again.
 class HungReads {
  public:
+  using IsListed = std::function<Task<Result<bool>>(std::string name)>;
   // `look` succeeds if the archive answers.
-  HungReads(Archive& store, std::function<Task<Status>()> look)
-      : store_(store), look_(std::move(look)) {}
+  HungReads(Archive& store, std::function<Task<Status>()> look, IsListed is_listed)
+      : store_(store), look_(std::move(look)), is_listed_(std::move(is_listed)) {}
 
   // Gives what `read` gives, or fails with kUnavailable. A read is late after `patience`.
   Task<Result<Bytes>> Watch(std::string name, std::int64_t offset, Duration patience,
@@ -31,6 +32,8 @@ class HungReads {
   bool KeepsFailing(const std::string& name) const {
     return failing_.contains(name) && !Check(name).ok();
   }
+  // After a read has failed, waits until the object is known to hang or is suspected no more.
+  Task<> AwaitVerdict(std::string name) const;
   // Names an object that hangs, if one does.
   Status trouble() const;
   Duration longest_hang() const;
@@ -42,10 +45,12 @@ class HungReads {
 
   Archive& store_;
   const std::function<Task<Status>()> look_;
+  const IsListed is_listed_;
   MonotonicTime giving_up_until_ = MonotonicTime::min();
   MonotonicTime refusing_until_ = MonotonicTime::min();
   std::map<std::string, MonotonicTime> suspects_;  // And since when each hangs, or `kNever`.
   std::set<std::string> failing_;                  // The suspects of which a probe has failed.
+  std::set<std::string> wanted_;  // Those that a read has asked for since their last probe began.
   Scope examinations_;
 };
 

@@ -76,6 +76,15 @@ Status CheckNothingAwaited(const LogState& state, std::optional<NodeId> from) {
       awaited, from ? fmt::format(", and node {} may have them", Raw(*from)) : "");
 }
 
+bool RestsOnUndoneWork(const LogState& state, const pb::AdminRequest& request) {
+  return std::ranges::any_of(state.found.undone(), [&](const pb::Found::Undone& undone) {
+    const auto is_undone = [&undone](std::uint64_t version) {
+      return undone.after() < version && version < undone.before();
+    };
+    return is_undone(request.ticket()) || std::ranges::any_of(request.last_commits(), is_undone);
+  });
+}
+
 }  // namespace
 
 Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
@@ -83,6 +92,11 @@ Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
   UPWELL_CO_TRY(co_await barriers_.Pass());
   if (Version{request.ticket()} > log_.state().version) {
     co_return Error(Code::kInvalidArgument, "the ticket is not this cluster's; start again");
+  }
+  if (RestsOnUndoneWork(log_.state(), request)) {
+    co_return Error(Code::kDataLoss,
+                    "the cluster has been recovered from its archive meanwhile, which undid the "
+                    "latest changes; make them again");
   }
   if (request.ticket() == 0) UPWELL_CO_TRY(co_await Start(request));
   const Version ticket = request.ticket() != 0 ? Version{request.ticket()} : log_.state().version;

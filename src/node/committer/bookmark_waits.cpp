@@ -12,21 +12,53 @@ LogBookmark::Backing BookmarkWaits::Backing() const {
           std::bind_front(&PulseKeeper::Want, &pulse_)};
 }
 
+// Only once from each, since one that is given the lead back must be in better health than this.
+Task<> BookmarkWaits::ReplaceOldCommitters() {
+  const LogState& state = log_.state();
+  for (std::set<MemberId> replaced{MemberId{}}; state.level < Level::kRelease07;
+       co_await log_.NextBatch()) {
+    const MemberId committer = state.committer;
+    if (!log_.InGoodStanding() || !HasOldCommitter(state) || replaced.contains(committer)) continue;
+    pb::Record lead;
+    lead.set_lead(Raw(log_.self()));
+    std::ignore = co_await appender_.Propose(std::vector(1, lead));
+    if (state.committer != committer) replaced.insert(committer);
+  }
+}
+
 // Its members may be upgraded after the nodes, and only then leave a report.
 Task<> BookmarkWaits::AskWhoRunsEtcd() {
+  Scope taking_over;
   for (;;) {
     const Result<bool> is_ours = co_await log_store_.IsRunByUpwell();
     if (is_ours.ok() && *is_ours) break;
+    if (is_ours.ok() && taking_over.size() == 0 && options_.release.level >= Level::kRelease07)
+      taking_over.Spawn(ReplaceOldCommitters());
     co_await Sleep(is_ours.ok() ? options_.checkpoint_interval : options_.failure_timeout / 4);
   }
   unwitnessed_.NoteEtcdIsUpwells();
 }
 
+// Until then, commits would stop if the archive went away.
+Task<> BookmarkWaits::PulseForSecondMachine() {
+  for (;; co_await Sleep(options_.failure_timeout)) {
+    while (!log_.IsCommitter() || attendance_.unpulsed_spread() == Version{})
+      co_await log_.NextBatch();
+    pulse_.Want(attendance_.unpulsed_spread());
+  }
+}
+
+bool BookmarkWaits::IsStillJoining() const {
+  const Version spread = attendance_.unpulsed_spread();
+  return spread != Version{} && Raw(log_.self()) >= Raw(spread);
+}
+
 Task<> BookmarkWaits::Run() {
   Scope asking;
+  asking.Spawn(PulseForSecondMachine());
   asking.Spawn(AskWhoRunsEtcd());
   for (;;) {
-    const Version commit = unwitnessed_.last();
+    const Version commit = unwitnessed_.last_with_revocations();
     co_await Sleep(options_.failure_timeout);
     if (log_.IsCommitter() && unwitnessed_.witnessed() < commit && SpansMachines(log_.state()) &&
         MayGetSpareBookmark(log_.state(), Backing()))

@@ -17,7 +17,7 @@ class BookmarkWaits {
  public:
   BookmarkWaits(const LogView& log, const NodeOptions& options, LogBookmark& bookmark,
                 Attendance& attendance, PulseKeeper& pulse, Unwitnessed& unwitnessed,
-                Checkpointer& checkpointer, LogStore& log_store)
+                Checkpointer& checkpointer, LogStore& log_store, Appender& appender)
       : log_(log),
         options_(options),
         bookmark_(bookmark),
@@ -25,7 +25,8 @@ class BookmarkWaits {
         pulse_(pulse),
         unwitnessed_(unwitnessed),
         checkpointer_(checkpointer),
-        log_store_(log_store) {}
+        log_store_(log_store),
+        appender_(appender) {}
 
   // Has commits witnessed that nobody waits for, as after a restart. Otherwise they would hold up
   // their readers once a machine fails while the archive is away.
@@ -39,10 +40,15 @@ class BookmarkWaits {
   Task<Status> AwaitEarlierCommits();
   // Whose bookmarks a commit needs, while the archive takes no pulse.
   void List(pb::Voters& voters) const;
+  // Whether this node has come with the cluster's second machine, which counts after a pulse.
+  bool IsStillJoining() const;
 
  private:
   LogBookmark::Backing Backing() const;
+  Task<> PulseForSecondMachine();
   Task<> AskWhoRunsEtcd();
+  // On a site's own etcd, what those acknowledge can be lost.
+  Task<> ReplaceOldCommitters();
   Task<Status> AwaitFlushed(Version commit);
   Task<bool> Await(bool needs_backing);
 
@@ -54,6 +60,7 @@ class BookmarkWaits {
   Unwitnessed& unwitnessed_;
   Checkpointer& checkpointer_;
   LogStore& log_store_;
+  Appender& appender_;
   SingleFlight<std::pair<std::uint64_t, bool>, bool> waits_;
   SingleFlight<bool, Status> looks_;
 };

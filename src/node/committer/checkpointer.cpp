@@ -107,6 +107,7 @@ bool Checkpointer::ShouldTrimPastRecoveryPoint() const {
 // Whether the recovery point is out of date after it, although nothing was written.
 bool Checkpointer::IsRepair(const pb::Record& record) const {
   if (record.has_drain()) return record.drain().done();
+  if (record.has_homes()) return record.homes().copies() != 0;
   // After a recovery, a new node would pass for the drained one whose address it has.
   if (record.has_register_member()) {
     const auto& nodes = log_.state().nodes;

@@ -7,6 +7,7 @@
 #include "grid/reference.h"
 #include "grid/spec.h"
 #include "log/apply/edits.h"
+#include "log/state/edit_rights.h"
 #include "log/state/encoding.h"
 #include "log/state/prepared.h"
 #include "log/state/written_regions.h"
@@ -86,6 +87,11 @@ void Sign(const LogState& state, pb::Change& change, const Origin& from) {
   change.mutable_author()->set_user(from.account.user);
   change.mutable_author()->set_address(from.address);
   change.mutable_author()->set_client(from.client);
+}
+
+Status CheckSeesArraysOf(const LogState& state, const Account& account, const pb::Change& change) {
+  const Result<Rights> rights = RightsOf(state, account);
+  return rights.ok() ? CheckSeesArraysOf(*rights, *state.catalog, change) : Status();
 }
 
 Version LastUseOfTickets(const LogMachine& machine, const pb::Change& change) {
@@ -168,6 +174,11 @@ Answered<CommitMethod> CommitService::Serve(const pb::Change& change, const Orig
   co_await pacer_.Turn();
   times_.Add(Now() - began);
   UPWELL_CO_TRY(response);
+  if (response->verdict() != pb::CommitResponse::VERDICT_COMMITTED) {
+    // An array may have been renamed out of the writer's sight since the change was screened.
+    if (const Status seen = CheckSeesArraysOf(log_.state(), from.account, change); !seen.ok())
+      response->set_message(seen.message());
+  }
   if (response->version() == 0) response->set_version(Raw(log_.state().version));
   if (response->verdict() != pb::CommitResponse::VERDICT_COMMITTED &&
       !log_.machine().Decided(IdOf(change))) {
@@ -190,6 +201,9 @@ Task<Result<pb::CommitResponse>> CommitService::Gather(const pb::Change& part, c
   }
   if (decided && !decided->status.ok())
     co_return Verdict(pb::CommitResponse::VERDICT_REFUSED, decided->status);
+  if (const Status seen = decided ? Status() : CheckSeesArraysOf(log_.state(), from.account, part);
+      !seen.ok())
+    co_return Verdict(pb::CommitResponse::VERDICT_TURNED_AWAY, seen);
   if (const Status covered =
           vouched || decided ? Status() : receipts_.Check(log_.state(), part, from.account);
       !covered.ok()) {
@@ -371,6 +385,7 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool
                    kMaxReaderChangeBytes);
     }
   }
+  UPWELL_TRY(CheckSeesArraysOf(rights, *state.catalog, change));
   if (WritesCells(change) && !vouched) UPWELL_TRY(receipts_.Check(state, change, from.account));
   // A trial doubles the edits' cost on this node, so those who may edit anything are spared it.
   if (rights.MayWrite("") || !EditsCatalog(change)) return {};

@@ -82,6 +82,7 @@ void ShardMover::OnRecord(const AppliedRecord& applied) {
 }
 
 void ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat, pb::HeartbeatResponse& reply) {
+  reply.set_failure_timeout_ns(options_.failure_timeout.count());
   if (!detector_) return;
   detector_->Heard(heartbeat, Now());
   if (std::ranges::count(heartbeat.sightings(), pb::Sighting::CRASHED, &pb::Sighting::finding) > 0)

@@ -25,6 +25,10 @@ class SnapshotExpiry {
   Answered<RenewMethod> Renew(const pb::RenewRequest& request);
 
  private:
+  // The first question about a snapshot counts as its renewal.
+  bool HasExpired(const std::string& name);
+  pb::Record ReleaseOf(const std::string& name, Version version);
+
   const LogView& log_;
   const NodeOptions& options_;
   Runtime& runtime_;

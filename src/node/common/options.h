@@ -25,6 +25,7 @@ struct NodeOptions {
   std::string machine;        // Nodes that name the same one fail together. Empty: it has its own.
   std::string boot_id;        // Its kernel's. Nodes that have the same one pause together.
   std::string network_stack;  // See `NetworkStackId`.
+  std::string hardware;       // See `HardwareId`.
   std::string rack;
   bool beside_etcd = false;  // Whether its machine runs a member of etcd.
   // For all but a machine's first node. It registers only once the cluster has formed.
@@ -33,6 +34,8 @@ struct NodeOptions {
   std::string dir;
   std::function<void(Counters&)> annotate;  // Adds the host's figures to a status. May be empty.
   ProcessMemory process_memory;
+  // The wall clock less the monotonic one. Any thread may call it. May be empty.
+  std::function<Duration()> wall_clock_lead;
   // See `InterfaceBytes`. If it is empty, the node counts its own traffic.
   std::function<std::map<std::string, std::int64_t>()> interface_bytes;
 

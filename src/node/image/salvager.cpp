@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/archive/kept_roots.h"
 #include "tiers/common/compute.h"
 
 namespace upwell {
@@ -199,12 +200,13 @@ Task<Result<Bytes>> Salvager::Pass(const Recipe& recipe, Salvage salvage,
   if (salvage.unlisted) co_return loss;
   if (salvage.remnant.Has(Remnant::Cell::kInBase)) {
     const auto [version, place] = salvage.remnant.base();
-    if (!salvage.remnant.MissingObject().empty())
+    const LostPiece base{.key = {recipe.chunk(), version, LostPiece::kImage},
+                         .shard = shard,
+                         .box = recipe.layout()->BoxOf(recipe.chunk()),
+                         .object = salvage.remnant.MissingObject()};
+    if (!base.object.empty() && !HoldsOnceNoted(log_.state(), base))
       UPWELL_CO_TRY(co_await archive_.Put(HoldName(shard, HoldOn(place.object)), {}));
-    lost_bases.push_back({.key = {recipe.chunk(), version, LostPiece::kImage},
-                          .shard = shard,
-                          .box = recipe.layout()->BoxOf(recipe.chunk()),
-                          .object = salvage.remnant.MissingObject()});
+    lost_bases.push_back(base);
   }
   spdlog::warn("archiving what is left of a chunk: {}", loss.message());
   ++archived_remnants_;

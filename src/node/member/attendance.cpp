@@ -50,6 +50,8 @@ void Attendance::OnRecord(const AppliedRecord& applied) {
   } else if (record.drain().done()) {
     drained_ = state.version;
     NoteMachines();
+  } else if (record.has_kernel_runs()) {
+    NoteMachines();
   } else if (record.has_homes()) {
     bookmarks_ = BookmarksNeeded(state);  // `LogBookmark` guards this change.
   }
@@ -67,12 +69,17 @@ void Attendance::NoteMachines() {
       nodes_[node].arrived = nodes_[was_beside].arrived = state.version;
   }
   const std::size_t needed = BookmarksNeeded(state);
-  if (std::exchange(bookmarks_, needed) > needed) bookmarks_fell_ = state.version;
+  const std::size_t before = std::exchange(bookmarks_, needed);
+  if (before > needed) bookmarks_fell_ = state.version;
+  if (before == 0 && needed > 0 && state.version != snapshot_ &&
+      state.shards.front().home_owner != NodeId{} && !Sabotaged("count-new-second-machine"))
+    spread_at_ = state.version;
 }
 
 bool Attendance::AllNodesSuffice() const {
   const Version pulse = log_.state().pulse;
-  return pulse == Version{} || pulse >= std::max(bookmarks_fell_, drained_);
+  return pulse >= spread_at_ &&
+         (pulse == Version{} || pulse >= std::max(bookmarks_fell_, drained_));
 }
 
 bool Attendance::HasMissedPulse(NodeId node) const {
@@ -83,6 +90,7 @@ bool Attendance::HasMissedPulse(NodeId node) const {
 
 bool Attendance::IsAwaited(NodeId node) const {
   const Version pulse = log_.state().pulse;
+  if (pulse < spread_at_) return false;
   // Without any pulse, no start leaves a machine out.
   if (pulse == Version{} || Sabotaged("count-every-bookmark")) return true;
   const auto entry = nodes_.find(node);

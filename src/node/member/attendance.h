@@ -31,6 +31,11 @@ class Attendance {
   // since an older log names a node that has none.
   bool AllNodesSuffice() const;
 
+  // Where the cluster got its second machine, if no pulse has followed. Otherwise zero.
+  Version unpulsed_spread() const {
+    return log_.state().pulse < spread_at_ ? spread_at_ : Version{};
+  }
+
  private:
   struct Entry {
     Version arrived{};  // Where it was new, came back after a missed pulse, or parted from another.
@@ -47,6 +52,8 @@ class Attendance {
   std::size_t bookmarks_ = 0;  // That a commit needs.
   // Until a pulse follows this, commits would get fewer than a start on the older log counts on.
   Version bookmarks_fell_{};
+  // Where a cluster of one machine got a second. A start on an older log waits for no other.
+  Version spread_at_{};
   Version drained_{};
   Version old_lists_through_{};  // Before level 7, a node may be excused that has missed no pulse.
 };

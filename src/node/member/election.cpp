@@ -92,7 +92,8 @@ Task<> Election::Run() {
   Scope heartbeats;
   Scope candidacy;  // Apart, or a slow etcd would silence this member and have it expelled.
   for (;;) {
-    const MonotonicTime due = options_.NextTick(Now(), kHeartbeatsPerTimeout);
+    const MonotonicTime due = std::min(options_.NextTick(Now(), kHeartbeatsPerTimeout),
+                                       Now() + committers_timeout_ / kHeartbeatsPerTimeout);
     co_await observer_.AwaitFinding(due);
     // This node was paused or starved, so the silence proves nothing.
     if (Now() - due > timeout / 4) last_answer_ = last_led_ = last_record_ = Now();
@@ -124,8 +125,8 @@ bool Election::RelayWillDo(const pb::HeartbeatRequest& vitals) const {
   const bool news = vitals.stopping() || vitals.disk_failed() || vitals.wants_checkpoint() ||
                     vitals.write_back_fails() || vitals.lacks_pieces() || vitals.has_reach() ||
                     Duration(vitals.disk_lag_ns()) > timeout / 4;
-  return !news && follower_.place().relay != MemberId{} && follower_.IsInTouch() &&
-         Now() - timeout < last_heartbeat_;
+  return !news && timeout <= committers_timeout_ && follower_.place().relay != MemberId{} &&
+         follower_.IsInTouch() && Now() - timeout < last_heartbeat_;
 }
 
 Task<> Election::Stand(bool needs_majority) {
@@ -154,6 +155,8 @@ Task<> Election::SendHeartbeat() {
   if (!reply.ok()) co_return;
   on_reply_(reply->message);
   slow_disk_ = reply->message.slow_disk();
+  const Duration told(reply->message.failure_timeout_ns());
+  committers_timeout_ = told > 0ns ? told : options_.failure_timeout;
   // A sick committer cannot be relied on to judge itself. So an answer that is late without excuse
   // counts as none, and so do those that come with it.
   if (reply->message.at_ease() && !observer_.MeetsQueues() && Now() - began > timeout / 4)

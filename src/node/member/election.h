@@ -62,6 +62,8 @@ class Election {
   Report report_;
   OnReply on_reply_;
   MemberId committer_{};
+  // Heartbeats keep pace with it, if it is shorter than this node's. At first it is the default.
+  Duration committers_timeout_ = NodeOptions().failure_timeout;
   MonotonicTime last_heartbeat_ = MonotonicTime::min();  // When one was last answered.
   MonotonicTime sent_at_ = Now();                        // Of the last heartbeat.
   MonotonicTime relayed_until_ = MonotonicTime::min();

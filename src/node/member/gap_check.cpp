@@ -11,6 +11,7 @@ namespace upwell {
 Task<Status> GapCheck::Pass() {
   UPWELL_CO_TRY(co_await membership_.RecheckLog());
   if (!SpansMachines(log_.state()) || !follower_.HasGap()) co_return Status();
+  if (membership_.log_is_trusted()) co_return Status();
   if (helped_servers_ != nullptr) {
     UPWELL_CO_LET(has_proof, co_await helped_servers_->IsRunByUpwell());
     if (has_proof) co_return Status();

@@ -42,11 +42,15 @@ class Membership {
   bool archive_seen() const { return archive_seen_; }
 
   NodeId id() const { return id_; }  // Nobody, until it has registered.
+  // Whether an operator has vouched for the log as far as it goes.
+  bool log_is_trusted() const { return log_.state().last_batch <= options_.trust_log_through; }
   bool stopping() const { return stopping_; }
 
  private:
   // Every barrier and commit passes etcd's leader, so a sick machine must not keep it.
   Task<> ShedLeaderWhileSick();
+  // The log cannot tell a node's move to a second host from a reboot of the first.
+  Task<> ShowThatKernelRuns();
   Task<Status> TryOpen();
   Task<> CheckLogOnceArchiveAnswers();
   Task<Status> Found(bool directory_is_used);

@@ -16,12 +16,13 @@ std::string InUtc(std::int64_t time_us) {
 }
 
 // Such as ` in the archive, of "ocean" up to 2027-01-08T09:00:00Z`, for the latest few.
-std::string WhatGaveWay(const LogState& state) {
+std::string WhatGaveWay(const LogState& state, const Rights& rights) {
   constexpr std::array kWants = {"", " in the archive", " in the catalog", " in a node's memory"};
   constexpr std::size_t kMostNamed = 3;
   std::vector<const pb::HistorySetting*> settings;
   for (const auto& [name, setting] : state.history.settings) {
-    if ((name.empty() || setting.gave_way_for() != pb::HistorySetting::NOTHING) &&
+    if ((name.empty() ||
+         (setting.gave_way_for() != pb::HistorySetting::NOTHING && rights.MaySee(name))) &&
         setting.whole_from_us() > state.history.now_us - kUsualKeepUs)
       settings.push_back(&setting);
   }
@@ -37,9 +38,9 @@ std::string WhatGaveWay(const LogState& state) {
 
 }  // namespace
 
-std::string ReachOfHistory(const LogState& state) {
+std::string ReachOfHistory(const LogState& state, const Rights& rights) {
   const auto& moments = state.catalog->moments();
-  const std::string gone = WhatGaveWay(state);
+  const std::string gone = WhatGaveWay(state, rights);
   if (moments.empty())
     return gone.empty() ? "" : "history is empty, since its moments had to make room" + gone;
   return fmt::format("history reaches back to {}, with {} moment{}{}",

@@ -8,6 +8,6 @@
 namespace upwell {
 
 // In plain words. Empty if there are no moments, and none gave way.
-std::string ReachOfHistory(const LogState& state);
+std::string ReachOfHistory(const LogState& state, const Rights& rights);
 
 }  // namespace upwell

@@ -40,7 +40,8 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
     out->set_state(StateOf(state, node));
     out->set_machine(node.registration.machine());
     out->set_quarantine(node.quarantine);
-    if (kernels_count) out->set_boot_id(node.registration.boot_id());
+    if (kernels_count || !node.kernel_has_ended || state.InGoodStanding(node.member))
+      out->set_boot_id(node.registration.boot_id());
     out->set_rack(node.registration.rack());
     out->set_pid(node.registration.pid());
     out->set_dir(node.registration.dir());
@@ -178,12 +179,17 @@ Task<ListingPage> CatalogService::List(ListingJob job) {
   co_return co_await runtime_.Offload([job = std::move(job)] { return job.Run().value(); });
 }
 
-Answered<UsersMethod> CatalogService::ListUsers(const pb::Empty& /*request*/) {
+Answered<UsersMethod> CatalogService::ListUsers(const pb::UsersRequest& request) {
   UPWELL_CO_TRY(co_await barriers_.Pass());
   Answer<pb::UsersResponse> answer;
-  for (const auto& [name, entry] : log_.state().users.by_name()) {
-    Encode(entry->user, answer.message.add_users());
+  const auto& users = log_.state().users.by_name();
+  auto next = users.lower_bound(request.after() + '\0');
+  for (std::int64_t bytes = 0; next != users.end() && bytes < kListingPageBytes; ++next) {
+    pb::User& user = *answer.message.add_users();
+    Encode(next->second->user, &user);
+    if (request.has_after()) bytes += static_cast<std::int64_t>(user.ByteSizeLong());
   }
+  answer.message.set_has_more(next != users.end());
   co_return answer;
 }
 

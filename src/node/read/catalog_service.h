@@ -24,7 +24,7 @@ class CatalogService {
 
   Answered<MapMethod> Map(const pb::MapRequest& request);
   Answered<DescribeMethod> Describe(const pb::DescribeRequest& request, const Call& call);
-  Answered<UsersMethod> ListUsers(const pb::Empty& request);
+  Answered<UsersMethod> ListUsers(const pb::UsersRequest& request);
   Answered<AwaitStepMethod> AwaitStep(const pb::AwaitStepRequest& request);
   Answered<AwaitNameMethod> AwaitName(const pb::AwaitNameRequest& request, const Call& call);
 

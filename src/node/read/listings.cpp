@@ -49,9 +49,10 @@ std::optional<ListingPage> ListingJob::Run(std::int64_t max_bytes) const {
         entry.array ? ChargeFor(*entry.array) : ChargeFor(entry.name, *entry.group);
     max_bytes -= bytes;
     const std::uint64_t id = entry.array ? Raw(entry.array->id()) : GroupIdIn(*entry.group);
-    const bool may_read =
-        rights.MayRead(snapshot ? catalog->LatestName(id, entry.name) : entry.name);
-    if (snapshot && !may_read && rights.MayRead(entry.name)) page.lacks_moved = true;
+    const bool is_moved_away = snapshot && rights.MayRead(entry.name) &&
+                               !rights.MayRead(catalog->LatestName(id, entry.name));
+    const bool may_read = rights.MayRead(entry.name) && !is_moved_away;
+    page.lacks_moved |= is_moved_away;
     if (entry.array) {
       if (may_read && takes(bytes)) {
         writer->Add(*entry.array);

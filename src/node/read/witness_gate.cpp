@@ -63,6 +63,37 @@ Version WitnessGate::ShownByCatalog(ArrayId array) const {
   return same ? Version{} : unwitnessed_.last();
 }
 
+Code WitnessGate::UnheldRefusal(const pb::CommitResponse& response) {
+  const auto code = static_cast<Code>(response.code());
+  const bool is_turned_away = response.verdict() == pb::CommitResponse::VERDICT_TURNED_AWAY;
+  return is_turned_away || code == Code::kPermissionDenied ? code : Code::kOk;
+}
+
+Version WitnessGate::ShownByRefusal(Code code, ArrayId array) const {
+  if (Sabotaged("confirm-by-refusal")) return {};
+  switch (code) {
+    case Code::kPermissionDenied:
+      return unwitnessed_.last_with_revocations();
+    case Code::kAlreadyExists:  // Also of a ticket that was used.
+      return unwitnessed_.last();
+    case Code::kOutOfRange:
+    case Code::kNotFound:
+    case Code::kDropped:
+    case Code::kShapeChanged:
+      return ShownByCatalog(array);
+    default:
+      return {};
+  }
+}
+
+Task<Result<Account>> WitnessGate::GuardEntry(Task<Result<Account>> search) {
+  auto account = co_await search;
+  const Version shown = unwitnessed_.last_with_revocations();
+  if (!account.ok() && account.code() != Code::kUnavailable && shown != Version{})
+    UPWELL_CO_TRY(co_await Await(shown));
+  co_return account;
+}
+
 // Those who read older steps must not wait for each append.
 Version WitnessGate::ShownByCells(const pb::ReadRequest& request,
                                   const pb::ReadResponse& response) const {

@@ -155,6 +155,12 @@ Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
   const ChunkKey chunk = lost.front().key.chunk;
   std::vector<ArchivedImage> images;
   const auto array = log_.state().catalog->FindReadable(chunk);
+  // The next recovery point may still have the remnant, and only the list holds its base.
+  if (array == nullptr && log_.machine().checkpoint().catalog->FindReadable(chunk) != nullptr &&
+      log_.state().recoverable < log_.machine().checkpoint().version) {
+    std::erase_if(lost, std::mem_fn(&LostPiece::is_image));
+    if (lost.empty()) co_return Status();
+  }
   if (array != nullptr) {
     UPWELL_CO_LET(found, co_await tiers_.index().Find(root, chunk));
     images = std::move(found);

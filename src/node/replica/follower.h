@@ -7,6 +7,7 @@
 #include "node/common/options.h"
 #include "node/replica/log_pages.h"
 #include "node/replica/log_view.h"
+#include "node/replica/pause_watch.h"
 #include "node/replica/relay_tree.h"
 #include "node/replica/replica.h"
 #include "node/replica/unwitnessed.h"
@@ -51,12 +52,18 @@ class Follower {
   // While a node is paused or cut off, the log may go on and then be put back to where the node
   // left it. So after such a gap, `check` must pass before etcd is believed.
   void CheckAfterGaps(std::function<Task<Status>()> check) { check_ = std::move(check); }
-  bool HasGap() const { return check_ && Now() > followed_at_ + 2 * Timeout(); }
+  // The others go on after their own timeout, so this node's counts only up to 5 s.
+  bool HasGap() const {
+    const std::int64_t excess = 1 + (options_.failure_timeout - 1ns) / 5s;
+    return check_ && (pauses_.HasPausedSince(followed_at_, Now()) ||
+                      Now() > followed_at_ + 2 * Timeout() / excess);
+  }
   // Fills the log's next number with an empty batch, unless another lands first, and applies it.
   Task<Status> FillNextBatch();
 
   // How often an idle member passes a barrier. It also polls the committer at least that often.
-  Duration SteadyPeriod() const { return options_.failure_timeout / 8; }
+  // It stays well below the time after which a notary fades.
+  Duration SteadyPeriod() const { return std::min<Duration>(options_.failure_timeout / 8, 1s); }
 
   // How long to wait for the log: the failure timeout, as `AdaptiveTimeout` has stretched it.
   Duration Timeout() const { return adaptive_.LogTimeout(Now()); }
@@ -94,6 +101,7 @@ class Follower {
   std::function<Task<Status>()> check_;
   ReadPage read_page_;
   MonotonicTime followed_at_ = MonotonicTime::min();  // The last barrier that could be believed.
+  mutable PauseWatch pauses_{options_};
   MonotonicTime in_touch_at_ = MonotonicTime::min();
   MonotonicTime shun_relay_until_ = MonotonicTime::min();
   google::protobuf::Map<std::uint64_t, std::uint64_t> progress_;

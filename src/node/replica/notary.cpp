@@ -27,15 +27,12 @@ Task<Result<FileEntry>> NameOf(Disk& disk, Runtime& runtime) {
 
 }  // namespace
 
-Duration NotaryFadesAfter(const NodeOptions& options) {
-  return std::max<Duration>(5s, options.failure_timeout / 2);
-}
-
 Task<> Notary::Open(Disk& disk) {
   if (options_.release.level < Level::kRelease05) co_return;
   if (const auto name = co_await NameOf(disk, runtime_); name.ok()) {
     directory_ = Checksum(fmt::format("{} {} {}", name->name, options_.machine, options_.dir));
-    home_ = Checksum(options_.address, name->stamp);
+    home_ = Checksum(options_.address + options_.hardware, name->stamp);
+    home_without_hardware_ = Checksum(options_.address, name->stamp);
   }
   auto serving = runtime_.datagrams().Serve(options_.listen, sizeof(NotaryDatagram),
                                             std::bind_front(&Notary::Respond, this));
@@ -57,8 +54,9 @@ Task<> Notary::Run() {
     const std::scoped_lock lock(mutex_);
     if (!Sabotaged("overlook-new-panel"))
       marks_.Raise(kEveryArray, Sketch::Of(StepSpan::Whole()), Version{log_.state().panel.since()});
-    if (!log_.state().panel.dismissed())
-      answers_until_ = barriers_.fresh_at() + NotaryFadesAfter(options_);
+    // It looks for a pause now, so that a jump of long ago is not noticed only by a reader.
+    if (!pauses_.HasPausedSince(barriers_.fresh_at(), Now()) && !log_.state().panel.dismissed())
+      in_touch_at_ = barriers_.fresh_at();
   }
 }
 
@@ -112,7 +110,8 @@ Answered<NoteMethod> Notary::Note(const pb::NoteRequest& request) {
     answer.message.set_from(pb::NoteResponse::SUCCESSOR);
   } else if (directory_ != 0 && request.to().directory() == directory_) {
     answer.message.set_from(pb::NoteResponse::HEIR);
-    answer.message.set_may_be_clone(request.to().home() != 0 && request.to().home() != home_);
+    const std::uint64_t home = request.to().home();
+    answer.message.set_may_be_clone(home != 0 && home != home_ && home != home_without_hardware_);
   } else {
     co_return Error(Code::kWrongNode, "it was replaced, and what it replaced may still run");
   }
@@ -126,7 +125,9 @@ bool Notary::Respond(std::span<std::byte> bytes, MonotonicTime now) {
   if (datagram.is_answer() || !datagram.IsSealed(key)) return false;
   {
     const std::scoped_lock lock(mutex_);
-    if (now >= answers_until_ && !Sabotaged("answer-out-of-touch")) return false;
+    const bool has_faded =
+        now >= in_touch_at_ + kNotaryFadesAfter || pauses_.HasPausedSince(in_touch_at_, now);
+    if (has_faded && !Sabotaged("answer-out-of-touch")) return false;
     datagram.mark = marks_.Highest(datagram.array, datagram.chunks);
   }
   datagram.token = token_;

@@ -8,6 +8,7 @@
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
 #include "node/replica/marks.h"
+#include "node/replica/pause_watch.h"
 #include "rpc/reply.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -20,8 +21,10 @@ namespace upwell {
 using NoteMethod = PeerMethod<270, pb::NoteRequest, pb::NoteResponse>;
 
 // A notary falls silent this long after its node last found, by a barrier, that the panel was not
-// dismissed. That is less than a recovery takes, after which no note could reach it.
-Duration NotaryFadesAfter(const NodeOptions& options);
+// dismissed. It follows no setting, since other nodes and `recover` must outwait it.
+inline constexpr Duration kNotaryFadesAfter = 5s;
+// How long they wait, since its clock may run slow.
+inline constexpr Duration kPanelFadesAfter = kNotaryFadesAfter * 11 / 10;
 
 // Its marks are only in memory, so each start draws a new token. See docs/internals/protocol.md.
 class Notary {
@@ -58,10 +61,12 @@ class Notary {
   std::uint64_t port_ = 0;  // These three as in `pb::Notary`.
   std::uint64_t directory_ = 0;
   std::uint64_t home_ = 0;
+  std::uint64_t home_without_hardware_ = 0;  // As a notary of 0.7.0 has it.
 
-  std::mutex mutex_;  // For the next two.
+  std::mutex mutex_;  // For the next three.
   Marks marks_;
-  MonotonicTime answers_until_ = MonotonicTime::min();
+  MonotonicTime in_touch_at_ = MonotonicTime::min();  // When the panel was last not dismissed.
+  PauseWatch pauses_{options_};
 
   std::shared_ptr<void> serving_;
 };

@@ -46,8 +46,12 @@ bool Notes::PanelHasFaded() {
   const pb::Panel& panel = log_.state().panel;
   if (Sabotaged("take-word-at-once")) return true;
   if (!panel.dismissed()) return false;
-  if (std::exchange(dismissed_panel_, panel.id()) != panel.id())
-    faded_at_ = Now() + NotaryFadesAfter(options_) * 11 / 10;  // Their clocks may run slow.
+  if (std::exchange(dismissed_panel_, panel.id()) != panel.id()) {
+    // A notary of 0.7.0 takes half of its `failure_timeout`, if that is longer.
+    const bool may_be_old = log_.state().level < Level::kRelease08;
+    faded_at_ = Now() + std::max(kPanelFadesAfter,
+                                 may_be_old ? options_.failure_timeout * 11 / 20 : Duration{});
+  }
   return Now() >= faded_at_;
 }
 

@@ -9,18 +9,24 @@ namespace {
 // Each entry holds a catalog. Past this many, the last one takes all further commits.
 constexpr std::size_t kMaxUnwitnessedEntries = 16;
 
-// Revocations and the nodes' own upkeep are logged even while nothing can witness them.
-bool NeedsWitness(const pb::Change& change) {
-  return !EditsCatalog(change) || (change.has_author() && !OnlyRevokes(change));
-}
+// The nodes' own upkeep only ends what has expired, and would end it again.
+bool NeedsWitness(const pb::Change& change) { return !EditsCatalog(change) || change.has_author(); }
 
 }  // namespace
+
+bool HasOldCommitter(const LogState& state) {
+  if (state.level >= Level::kRelease07) return false;
+  const auto member = state.members.find(state.committer);
+  return member == state.members.end() ||
+         Level{state.nodes.at(member->second.node).registration.level()} < Level::kRelease07;
+}
 
 void Unwitnessed::OnSnapshot() {
   const LogState& state = log_.state();
   catalog_ = state.catalog;
   commits_ = {{Version{1}, state.version, state.last_batch, nullptr}};
   noted_ = {};
+  last_ = state.version;
   NoteWitnessed(state.pulse);
 }
 
@@ -33,6 +39,7 @@ void Unwitnessed::OnRecord(const AppliedRecord& applied) {
       commits_.push_back({state.version, {}, {}, catalog_});
     commits_.back().last = state.version;
     commits_.back().batch = state.last_batch;
+    if (!OnlyRevokes(applied.record.change())) last_ = state.version;
   } else if (applied.record.pulse().position() != 0) {
     NoteWitnessed(state.pulse);
   } else if (applied.record.has_recoverable() && NeedsFlush()) {
@@ -47,8 +54,7 @@ void Unwitnessed::NoteEtcdIsUpwells() {
 }
 
 bool Unwitnessed::NeedsFlush() const {
-  return !is_etcd_upwells_ && log_.state().level >= Level::kRelease07 &&
-         !Sabotaged("trust-any-etcd");
+  return !is_etcd_upwells_ && !HasOldCommitter(log_.state()) && !Sabotaged("trust-any-etcd");
 }
 
 void Unwitnessed::NoteWitnessed(Version through) {

@@ -258,7 +258,12 @@ Task<Status> ParityKeeper::ScrubSet(ShardId shard, SetName set, const ReadPace& 
   for (const SetMember& member : header->members) {
     const std::string name = ObjectName(shard, member.pack);
     Status status = co_await CheckMember(pages, shard, member, pace);
+    if (status.code() == Code::kUnavailable) co_await archive_.AwaitVerdict(name);
     if (IsLoss(status.code()) || archive_.KeepsFailing(name)) status = co_await Mend(name);
+    if (!status.ok() && archive_.KeepsFailing(name)) {
+      beyond_repair_.emplace(shard, name);
+      continue;
+    }
     if (status.ok()) sound.insert(name);
     if (!IsLoss(status.code())) UPWELL_CO_TRY(status);
   }

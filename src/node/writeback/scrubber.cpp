@@ -257,6 +257,7 @@ Task<Status> Scrubber::ScrubImageToTheEnd(ShardRoot root, const ArchivedImage& i
     if (status.code() == Code::kDataLoss && log_.RootOf(root.shard).revision == root.revision)
       break;
     while (!(co_await archive_.Enter()).ok()) co_await Sleep(kRest);
+    co_await archive_.AwaitVerdict(image.object);
     root = log_.RootOf(root.shard);
     status = co_await RecheckChunk(root.shard, image.chunk);
   }
@@ -266,16 +267,28 @@ Task<Status> Scrubber::ScrubImageToTheEnd(ShardRoot root, const ArchivedImage& i
 Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& image) {
   if (log_.state().catalog->FindReadable(image.chunk) == nullptr) co_return Status();
   const Status stored = co_await CheckBlocks(image);
-  if (!IsLoss(stored.code())) co_return stored;
+  if (stored.ok()) co_return stored;
+  // A gateway reports an object that it has lost just as it does an outage.
+  const bool keeps_failing = archive_.KeepsFailing(image.object);
+  if (!IsLoss(stored.code()) && !keeps_failing) {
+    co_await SecureIfHung(root.shard, image);
+    co_return stored;
+  }
   const Status mended = co_await parity_.Mend(image.object);
   if (mended.ok()) co_return Status();
   if (co_await rescuer_.Secure(root.shard, image)) {
     spdlog::warn("{}; uploading it again from the disk cache", stored.message());
     co_return Status();
   }
-  if (mended.code() == Code::kUnavailable) co_return mended;
+  if (mended.code() == Code::kUnavailable && !keeps_failing) co_return mended;
   (void)co_await RebuildIfLayout(root.shard, image);  // The next recheck tries again.
   co_return Error(Code::kDataLoss, "{}", stored.message());
+}
+
+// A pack that hangs is no loss, since it may be waiting for a tape. But it may never answer.
+Task<> Scrubber::SecureIfHung(ShardId shard, const ArchivedImage& image) {
+  if (!archive_.Hangs(image.object) || !rescuer_.HasCopy(image)) co_return;
+  if (!(co_await tiers_.parity().RebuildBlock(image)).ok()) co_await rescuer_.Secure(shard, image);
 }
 
 // Drops it if it is damaged.

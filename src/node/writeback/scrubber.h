@@ -74,6 +74,7 @@ class Scrubber {
   Task<> CheckCachedBlock(const ArchivedImage& image);
   Task<Status> ScrubImageToTheEnd(ShardRoot root, const ArchivedImage& image);
   Task<Status> ScrubImage(const ShardRoot& root, const ArchivedImage& image);
+  Task<> SecureIfHung(ShardId shard, const ArchivedImage& image);
   Task<Status> CheckBlocks(const ArchivedImage& image);
   Task<Status> RebuildIfLayout(ShardId shard, const ArchivedImage& image);
   Task<> RecheckLosses();

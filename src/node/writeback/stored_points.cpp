@@ -1,5 +1,6 @@
 #include "node/writeback/stored_points.h"
 
+#include "node/archive/kept_roots.h"
 #include "node/archive/recovery_points.h"
 #include "node/writeback/light_points.h"
 
@@ -18,8 +19,7 @@ void StoredPoints::OnRecord(const pb::Record& record) {
   for (std::uint32_t shard = 0; shard < log_.state().shards.size(); ++shard) {
     if (machine.BehindCheckpoint(ShardId{shard})) return;
   }
-  Unlogged& point = unlogged_.emplace_back();
-  for (const ShardId shard : log_.AllShards()) point.roots.push_back(log_.RootOf(shard));
+  unlogged_.push_back({RootsToKeep(log_.state())});
 }
 
 // The roots are noted before the listing. A point that it misses has those roots or later ones, or
@@ -27,15 +27,19 @@ void StoredPoints::OnRecord(const pb::Record& record) {
 Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
   const LogState checkpoint = log_.machine().checkpoint();
   Needed needed{.recoverable = log_.state().recoverable, .lightened_through = checkpoint.version};
-  for (const ShardId shard : log_.SeatedShards()) {
-    if (log_.Owns(shard)) needed.shards.push_back({log_.RootOf(shard), {}});
+  for (ShardRoot& root : RootsToKeep(log_.state())) {
+    if (log_.Owns(root.shard)) needed.shards.push_back({std::move(root), {}});
   }
   const std::vector<Unlogged> unlogged = unlogged_;
   const Result<RecoveryPoints> listed = co_await RecoveryPoints::List(archive_);
   if (listed.code() == Code::kNotFound && needed.recoverable == Version{}) co_return needed;
   UPWELL_CO_TRY(listed);
-  needed.newest = listed->newest();
-  const auto is_outdated = [&](const Unlogged& point) { return point.until <= listed->newest(); };
+  // A point is deleted only for a later one, so one without a successor is just out of sight.
+  std::set<Version, std::greater<>> stored = listed->all();
+  if (!read_.empty() && read_.rbegin()->first > listed->newest())
+    stored.insert(read_.rbegin()->first);
+  needed.newest = *stored.begin();
+  const auto is_outdated = [&](const Unlogged& point) { return point.until <= needed.newest; };
   std::erase_if(unlogged_, is_outdated);
   for (const Unlogged& point : unlogged) {
     if (is_outdated(point)) continue;
@@ -43,9 +47,9 @@ Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
       of_points.push_back(point.roots[Raw(newest.shard)]);
     if (point.until != kLatest) needed.lightened_through = needed.recoverable;
   }
-  std::erase_if(read_, [&](const auto& point) { return !listed->all().contains(point.first); });
+  std::erase_if(read_, [&](const auto& point) { return !stored.contains(point.first); });
   Version newest_version{};
-  for (const Version taken_at : listed->all()) {
+  for (const Version taken_at : stored) {
     if (taken_at < needed.recoverable) continue;
     if (!read_.contains(taken_at)) {
       UPWELL_CO_LET(point, co_await ReadRecoveryPoint(archive_, taken_at));
@@ -53,14 +57,12 @@ Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
     }
     const LogState& point = read_.at(taken_at);
     // One that has landed after a later name counts for nothing.
-    if (taken_at == listed->newest()) newest_version = point.version;
+    if (taken_at == needed.newest) newest_version = point.version;
     if (point.version < needed.recoverable || point.version > newest_version) continue;
     needed.points.push_back(taken_at);
     if (HasEndedMoments(point, checkpoint)) needed.lightened_through = needed.recoverable;
-    for (auto& [newest, of_points] : needed.shards) {
-      const ShardEntry& shard = point.shard(newest.shard);
-      of_points.push_back({newest.shard, shard.revision, shard.root});
-    }
+    const std::vector<ShardRoot> roots = RootsToKeep(point);
+    for (auto& [newest, of_points] : needed.shards) of_points.push_back(roots[Raw(newest.shard)]);
   }
   if (needed.points.empty())
     co_return Error(Code::kOutdated, "the recovery point is being replaced");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+
 namespace upwell {
 namespace {
 
@@ -42,7 +44,8 @@ std::vector<ReadableView> ViewsOf(const LogState& state) {
                      // The first function keeps the catalog alive.
                      [catalog = catalog.get(), version = entry->version](const ChunkKey& chunk) {
                        return catalog->NextVersionWith(chunk, version);
-                     }});
+                     },
+                     Checksum(name, entry->moment ? entry->moment->left_out_size() : 0)});
   }
   std::ranges::sort(views, {}, &ReadableView::version);
   views.push_back({state.version,

@@ -19,6 +19,8 @@ struct ShardRoot {
   ShardId shard{};
   Version revision{};   // The record that named it. Zero before the first.
   std::string pointer;  // About 530 bytes, made by `ShardUpdate`. Empty for an empty shard.
+  // Where its remnants have their other cells, which no index names. Only `RootsToKeep` gives them.
+  std::vector<Revisions> holds = {};
 };
 
 struct ArchivedImage {
@@ -98,15 +100,11 @@ class ArchiveIndex {
   Task<Result<ParityWork>> PlanParity(ShardRoot root, std::vector<ShardRoot> earlier = {},
                                       Freeing freeing = Freeing::kWorthwhile);
 
-  // The images that were uploaded for those revisions, as far as their packs are
-  // there and sound. It needs no root, so it also finds what only a lost log named.
-  Task<Result<std::vector<ImageName>>> UploadedFor(ShardId shard, Revisions revisions);
-
   // Deletes the shard's objects that were uploaded for a revision before `root.revision` and that
   // `root` does not need. The log can never name those again. Spares those under a
-  // hold: see `HoldName` and `Doubt`. Also spares all that the `earlier` roots need, and the rest
-  // of each set that protects something: see `PlanSets`. `wanted` is what a root that is still
-  // being copied here will need.
+  // hold: see `ShardRoot`, `HoldName` and `Doubt`. Also spares all that the `earlier` roots need,
+  // and the rest of each set that protects something: see `PlanSets`. `wanted` is what a root that
+  // is still being copied here will need.
   Task<Result<Collection>> CollectGarbage(ShardRoot root, Version spare_before = {},
                                           std::vector<ShardRoot> earlier = {},
                                           Freeing freeing = Freeing::kWorthwhile,

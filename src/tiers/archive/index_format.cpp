@@ -66,9 +66,10 @@ std::string HoldName(ShardId shard, Revisions hold) {
 }
 
 std::optional<Revisions> ParseHoldName(ShardId shard, const std::string& name) {
-  const auto [first, stop] = NumbersIn(name);
+  const std::string plain = name.ends_with(".copy") ? name.substr(0, name.rfind('.')) : name;
+  const auto [first, stop] = NumbersIn(plain);
   const Revisions hold{Version{first}, Version{stop}};
-  return HoldName(shard, hold) == name ? std::optional(hold) : std::nullopt;
+  return HoldName(shard, hold) == plain ? std::optional(hold) : std::nullopt;
 }
 
 std::string RebuildMarkName(ShardId shard, Version revision) {

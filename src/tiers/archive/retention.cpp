@@ -61,7 +61,7 @@ std::uint64_t Retention::Fingerprint(const ChunkKey& first, const ChunkKey& last
     if (view.list) view.list(first.array, last.array, note);
     // It may need images that the newer views, which are listed in its place, do not.
     if (oldest <= view.version && view.version < newest)
-      claims.push_back({0, Raw(view.version), 0});
+      claims.push_back({0, Raw(view.version), view.identity});
   }
   std::ranges::sort(claims);
   claims.erase(std::ranges::unique(claims).begin(), claims.end());

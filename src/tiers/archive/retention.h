@@ -29,6 +29,8 @@ struct ReadableView {
   // For a chunk that it does not see: no later view before this version does, unless it is the
   // last of all. May be empty.
   std::function<Version(const ChunkKey&)> next_to_see = {};
+  // Tells it from other views of its version, and from itself once it sees less.
+  std::uint64_t identity = 0;
 };
 
 // Oldest first. Copies share them, since each shard's write-back needs one for every moment.

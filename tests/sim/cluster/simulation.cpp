@@ -2,6 +2,7 @@
 
 #include "sim/cluster/nemesis.h"
 #include "sim/cluster/revoker.h"
+#include "sim/cluster/state_loader.h"
 
 namespace upwell::sim {
 namespace {
@@ -101,8 +102,10 @@ void Play(Testbed& testbed, const Setup& setup) {
 
 RunReport Simulate(std::uint64_t seed) {
   World world(seed);
-  const Setup setup = ChooseSetup(world.dice());
+  Setup setup = ChooseSetup(world.dice());
+  setup.seed = seed;
   Testbed testbed(world, setup.cluster);
+  const StateLoader loader(testbed.cluster.log, testbed.witness);
   Furnish(testbed, setup);
   testbed.witness.projects_reads = true;
   Announce(testbed, setup);

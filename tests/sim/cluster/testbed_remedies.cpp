@@ -11,6 +11,7 @@
 #include "client/cluster/metadata.h"
 #include "client/write/write.h"
 #include "node/archive/markers.h"
+#include "sim/cluster/start_in_doubt.h"
 #include "sim/cluster/testbed.h"
 
 namespace upwell::sim {
@@ -56,6 +57,9 @@ Task<> Testbed::ActOnLosses(LossAction action) {
     Result<std::vector<Loss>> found = co_await FindLosses(client, action);
     if (found.ok()) {
       losses_ = *std::move(found);
+      // They excuse no failed read of the present or of a snapshot.
+      std::erase_if(losses_,
+                    [](const Loss& loss) { return loss.cause == Loss::Cause::kInHistory; });
       co_return;
     }
     last_news_ = found.status().message();
@@ -151,10 +155,12 @@ Task<> Testbed::VouchForLogIfNoNodeStarts() {
   Scope opening;
   opening.Spawn(OpenArrays());
   if (co_await opening.Join(Now() + 1min)) co_return;
-  if (last_news_.find("this node is waiting to start") == std::string::npos) co_return;
-  Trace("starts the nodes with trust_log_through");
-  cluster.node_options().trust_log_through = UINT64_MAX;
-  for (Machine& machine : cluster.machines) cluster.Kill(machine, 0s);
+  const std::optional<std::uint64_t> batch = co_await BatchInDoubt(cluster, client.runtime());
+  const auto one = std::ranges::find_if(cluster.machines, &Machine::running);
+  if (!batch || one == cluster.machines.end()) co_return;
+  Trace("starts {} with trust_log_through = {}", one->host, *batch);
+  cluster.node_options().trust_log_through = *batch;
+  cluster.Kill(*one, 0s);
 }
 
 Task<bool> Testbed::MendLosses() {

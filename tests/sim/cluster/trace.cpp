@@ -47,6 +47,8 @@ std::string DescribeRecord(const pb::Record& record) {
     case pb::Record::kQuarantine:
       return fmt::format("quarantine of node {}: {:?}", record.quarantine().node(),
                          record.quarantine().reason());
+    case pb::Record::kKernelRuns:
+      return fmt::format("the kernel of member {} runs", record.kernel_runs());
     case pb::Record::kCheckpoint:
       return "checkpoint";
     case pb::Record::kArchived:

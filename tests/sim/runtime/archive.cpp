@@ -14,12 +14,13 @@ Status ReadOnly() { return Error(Code::kIoError, "the simulated archive is read-
 // Those after `after`, and one more than `most` if there are more.
 std::vector<ObjectEntry> Listing(const std::map<std::string, std::string>& place,
                                  const std::string& start, const std::string& after,
-                                 std::size_t most) {
+                                 std::size_t most, const std::set<std::string>& unseen) {
   std::vector<ObjectEntry> entries;
   for (auto object = after.empty() ? place.lower_bound(start) : place.upper_bound(after);
        object != place.end() && object->first.starts_with(start) && entries.size() <= most;
        ++object) {
     if (object->first.find('/', start.size()) != std::string::npos) continue;
+    if (unseen.contains(object->first)) continue;
     entries.push_back({object->first, std::ssize(object->second)});
   }
   return entries;
@@ -57,7 +58,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     ++billed_calls;
     if (read_only || (unwritable && name.starts_with(*unwritable))) return ReadOnly();
     const Bytes object = Bytes::Join(parts);
-    if (full || (full_for_parity && name.ends_with(".parity")) ||
+    if (full || IsOverQuota() || (full_for_parity && name.ends_with(".parity")) ||
         Room().value_or(INT64_MAX) < std::ssize(object))
       return Error(Code::kNoSpace, "the simulated archive is full");
     // An object of checksums may gain more, but none of them may ever differ.
@@ -77,6 +78,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     (Strays(name) ? *stand_in : shown())[name] = object.text();
     unreadable.erase(name);
     failing.erase(name);
+    hollow.erase(name);
     ++puts;
     bytes_written += std::ssize(object);
     if (name.ends_with(".parity")) {
@@ -95,7 +97,8 @@ Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::
   co_return co_await Call([this, name, offset, size]() -> Result<Bytes> {
     const auto& place = shown();
     const auto object = place.find(name);
-    if (object == place.end()) return Error(Code::kNotFound, "the archive has no {}", name);
+    if (object == place.end() || unseen.contains(name) || hollow.contains(name))
+      return Error(Code::kNotFound, "the archive has no {}", name);
     if (unreadable.contains(name)) return Error(Code::kIoError, "cannot read {}", name);
     if (failing.contains(name)) return Error(Code::kUnavailable, "error 500 for {}", name);
     const std::string_view whole = object->second;
@@ -117,7 +120,7 @@ Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
     const bool strays = number == 0 && Strays(folder);
     auto page = co_await Call([this, folder, after, strays]() -> Result<std::vector<ObjectEntry>> {
       ++billed_calls;
-      return Listing(strays && stand_in ? *stand_in : shown(), folder, after, page_entries);
+      return Listing(strays && stand_in ? *stand_in : shown(), folder, after, page_entries, unseen);
     });
     UPWELL_CO_TRY(page);
     for (const ObjectEntry& entry : std::span(*page).first(std::min(page->size(), page_entries)))
@@ -127,7 +130,8 @@ Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
 }
 
 Task<Status> SimArchive::Remove(std::string name) {
-  return Call([this, name]() -> Status {
+  while (hung_removals.contains(name)) co_await Sleep(100ms);
+  co_return co_await Call([this, name]() -> Status {
     if (name.find(kProbeMark) != name.npos && !keeps_probes) {
       shown().erase(name);
       return {};
@@ -146,13 +150,17 @@ Task<Status> SimArchive::Copy(std::string from, std::string to) {
     const bool probe = to.find(kProbeMark) != to.npos;
     if (!probe && (read_only || (unwritable && to.starts_with(*unwritable)))) return ReadOnly();
     if (probe && refuses_probes) return ReadOnly();
-    if (!probe && full) return Error(Code::kNoSpace, "the simulated archive is full");
+    if ((!probe && full) || IsOverQuota())
+      return Error(Code::kNoSpace, "the simulated archive is full");
     auto& place = shown();
-    if (!place.contains(from)) return Error(Code::kNotFound, "the archive has no {}", from);
+    if (!place.contains(from) || unseen.contains(from) || hollow.contains(from))
+      return Error(Code::kNotFound, "the archive has no {}", from);
+    if (failing.contains(from)) return Error(Code::kUnavailable, "error 500 for {}", from);
     place[to] = place[from];
     if (!probe) ++puts;
     return {};
   };
+  while (hung.contains(from)) co_await Sleep(100ms);
   UPWELL_CO_TRY(co_await Call(copy));
   // A swap cuts connections, so a request is then often sent again.
   if (!stand_in || !dice().Chance(0.3)) co_return Status();

@@ -20,7 +20,7 @@ TEST_P(Seeds, KeepEveryPromise) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(From, Seeds, testing::Range(0, 8 * kSeedsPerTest, kSeedsPerTest),
+INSTANTIATE_TEST_SUITE_P(From, Seeds, testing::Range(0, 10 * kSeedsPerTest, kSeedsPerTest),
                          testing::PrintToStringParamName());
 
 TEST(Simulation, ASeedReplaysExactly) {

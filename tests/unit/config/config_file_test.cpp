@@ -80,6 +80,11 @@ TEST(ConfigFile, RefusesASpaceThatWouldMakeAnotherName) {
   EXPECT_THAT(AnchorPaths(flags, "/top").message(), HasSubstr("with a space"));
 }
 
+TEST(ConfigFile, DoesNotRepeatASecretThatIsGivenInItsPlace) {
+  for (const std::string text : {"c0ffee42c0ffee42\n", "c0ffee42c0ffee4=\r\n", "c0ffee42+c0ffee=="})
+    EXPECT_THAT(ErrorIn(text), AllOf(HasSubstr(":1: "), testing::Not(HasSubstr("c0ffee"))));
+}
+
 TEST(ConfigFile, NamesTheLineAndTheKeyOfAMistake) {
   EXPECT_THAT(ErrorIn("\nmemory = 'lots'"), HasSubstr(".toml:2: memory: \"lots\" is not a size"));
   EXPECT_THAT(ErrorIn("memory = 256"), HasSubstr("memory: \"256\" is only 256 B"));

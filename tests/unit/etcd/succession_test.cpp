@@ -1,5 +1,6 @@
 #include "etcd/succession.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <bit>
@@ -179,6 +180,13 @@ TEST_F(Succession, NoSecondMemberGoesOnAMachineUnlessAllAreThere) {
   EXPECT_TRUE(wants(view.reports[2].machine(), view.reports[2].boot_id()));
   for (pb::MemberReport& report : view.reports) report.set_boot_id("one");
   EXPECT_TRUE(wants("", "one"));
+}
+
+// This is a known issue, so its check is expected to fail.
+TEST_F(Succession, ARackThatReturnsGetsItsPlaceBack) {
+  const Candidate own{.founders = three_, .host = "new", .rack = "c"};
+  const bool wants_a_place = !WantedPlaces(own, ViewOf(changed_, "abb")).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wants_a_place), "wants_a_place");
 }
 
 TEST_F(Succession, ADamagedRosterIsNoneAndADamagedWordDoesNoHarm) {

@@ -98,6 +98,26 @@ TEST_F(Sources, OnlyListedPlacesCanBeRead) {
   EXPECT_EQ(Do(store->List(place, 10)).size(), 7);
 }
 
+TEST_F(Sources, NoFileOfAnyClusterOrBackupCanBeRead) {
+  const std::string pack = "0000000000000003-792ecba5279e07da";
+  for (const std::string& name :
+       {"b/shards/5/" + pack, "moved/5/" + pack + ".41fe55f979ec5132.0.parity",
+        "b/manifests/" + pack + ".copy", std::string("b/recovery/catalog-00000000000000000269"),
+        std::string("ana/token"), std::string("node/log-bookmark"), std::string("node/any/core"),
+        std::string("etcd/member/snap/db"), std::string("etcd/member/any")}) {
+    WriteFile(place / name, "abcd");
+    fs::remove(place / "link");
+    fs::create_symlink(name, place / "link");
+    EXPECT_EQ(Read(place / name), "denied") << name;
+    EXPECT_EQ(Read(place / "link"), "denied") << name;
+  }
+  EXPECT_EQ(Await(store->List(place / "node", 10)).code(), Code::kPermissionDenied);
+  for (const char* name : {"b/sst.nc", "b/shards/0/0", "z/token/0", "_drafts/a.nc"}) {
+    WriteFile(place / name, "abcd");
+    EXPECT_EQ(Read(place / name), "abcd") << name;
+  }
+}
+
 class PinnedZarr : public Sources {
  protected:
   PinnedZarr() {

@@ -86,6 +86,39 @@ TEST(AnyRecord, IsRefusedWithoutTraceOrLeavesAStateThatCanBeStored) {
   EXPECT_GT(writes, 100) << "the records no longer reach the rules for writes";
 }
 
+// The log adds notes of its own to what is full already.
+TEST(AnyRecord, LeavesAStateThatCanBeLoadedThoughAllAttributesAreFull) {
+  const Attributes full{{"a", std::string(kMaxAttributeBytes - 1, 'x')}};
+  int overfull = 0;
+  for (std::uint64_t seed = 0; seed < 8 && !HasFailure(); ++seed) {
+    TestLog log(kShards, seed % 2 == 0 ? Level::kRelease07 : kNewestLevel);
+    RecordMaker maker(log, seed);
+    for (int i = 0; i < 100 && !HasFailure(); ++i) {
+      pb::Record record = maker.NextEditOfNames();
+      auto& edits = *record.mutable_change()->mutable_edits();
+      if (edits[0].has_create_array()) {
+        pb::Spec& spec = *edits[0].mutable_create_array()->mutable_spec();
+        Encode(full, spec.mutable_attributes());
+        if (spec.name() == "g/1" || spec.name() == "g/2") {  // Chance alone finishes few cycles.
+          edits.Add()->mutable_declare()->set_name("g");
+          edits[1].mutable_declare()->mutable_cycles()->set_format("%n");
+          edits.Add()->mutable_declare()->set_name(spec.name());
+          edits[2].mutable_declare()->set_finish(true);
+        }
+      }
+      const auto before = log.state().catalog;
+      if (!log.Append(record).ok()) continue;
+      log.state().catalog->arrays.ForEachNotIn(before->arrays, [&](ArrayId, const auto& array) {
+        pb::ArrayEntry encoded;
+        Encode(*array, &encoded);
+        EXPECT_EQ(Decode(encoded).status().message(), "") << "seed " << seed << ", edit " << i;
+        overfull += array->attributes.charge_bytes() > ChargeFor(full) ? 1 : 0;
+      });
+    }
+  }
+  EXPECT_GT(overfull, 0) << "the records no longer reach the log's notes on arrays";
+}
+
 // By name, the digests of what the snapshot keeps of `catalog`, or sees there if it `looks_back`.
 std::map<std::string, std::uint64_t> Kept(const Catalog& catalog, const SnapshotEntry& snapshot,
                                           bool looks_back) {

@@ -149,8 +149,15 @@ TEST_F(History, ShowsEachSnapshotItsCatalogAndKeepsNothingElse) {
       if (!by_user) expected.CountFormer(former->name, former->until, ChargeFor(*former), 1);
     }
     for (const auto& [key, moment] : catalog().moments())
-      expected.CountMoment(key.second, std::ssize(moment->moment->SerializeAsString()), 1);
+      expected.CountMoment(key.second, key.first, std::ssize(moment->moment->SerializeAsString()),
+                           1);
+    const auto count_of = [&](const auto& moment) {
+      return expected.by_subject().at(moment.first.second).moments;
+    };
+    const auto next_to_go = std::ranges::max_element(catalog().moments(), {}, count_of);
     for (const Catalog& one : {catalog(), restored, Shuffled(catalog(), round)}) {
+      ASSERT_TRUE(one.moments().empty() ||
+                  one.history().ledger().OldestOfMostMoments() == next_to_go->first);
       ASSERT_TRUE(std::ranges::equal(one.history().ledger().by_subject(), expected.by_subject()));
       ASSERT_TRUE(std::ranges::equal(one.history().ledger().by_change(), expected.by_change()));
     }

@@ -120,6 +120,23 @@ class RecordMaker {
       steps.mutable_rerun()->add_superseded(Mostly(Below(8)));
       steps.mutable_rerun()->add_mixed(Mostly(Below(8)));
     }
+    if (state_.level < Level::kRelease08 || Below(2) == 0) return;
+    steps.mutable_rerun()->set_from(Mostly(Below(8)));
+    for (int bound = 0; bound < 2; ++bound)
+      steps.mutable_rerun()->mutable_asked()->add_bounds(Mostly(Below(8)));
+  }
+
+  void MakeCondition(pb::Edit::ExpectShape& expected) {
+    expected.set_array(Array());
+    if (state_.level < Level::kRelease08 || Below(2) == 0) return;
+    expected.set_last_withdrawal(Position());
+    pb::TicketBasis& basis = *expected.mutable_basis();
+    basis.set_last_turn(Position());
+    for (auto axes = Below(4); axes > 0; --axes) {
+      basis.add_shape(Mostly(Below(9)));
+      basis.add_starts(Mostly(Below(8)));
+      basis.add_stops(Mostly(Below(9)));
+    }
   }
 
   void MakeClaim(pb::Edit::LayoutClaim& claim) {
@@ -201,6 +218,8 @@ class RecordMaker {
         return MakeSteps(*edit.mutable_drop());
       case pb::Edit::kPublish:
         edit.mutable_publish()->set_if_written(Below(3) == 0);
+        if (state_.level >= Level::kRelease08)
+          edit.mutable_publish()->set_needs_write(Below(9) == 0);
         return MakeSteps(*edit.mutable_publish());
       case pb::Edit::kTake:
         edit.mutable_take()->set_start(Mostly(Below(8)));
@@ -265,7 +284,7 @@ class RecordMaker {
       case pb::Edit::kResumeUser:
         return edit.set_resume_user(Name());
       case pb::Edit::kExpectShape:
-        return edit.mutable_expect_shape()->set_array(Array());
+        return MakeCondition(*edit.mutable_expect_shape());
     }
   }
 
@@ -337,6 +356,7 @@ class RecordMaker {
         break;
       case pb::Record::kGone:
         record.set_gone(KeyOf(state_.members));
+        if (Below(4) == 0) record.set_kernel_runs(record.gone());
         break;
       case pb::Record::kHomes:
         record.mutable_homes()->add_shards(Shard());

@@ -63,10 +63,39 @@ TEST(Health, CopiesOnOneMachineAreNeverSafeButHoldNoUpgradeUp) {
   ClusterStatus status = TwoNodes();
   status.shards_on_one_machine = 2;
   EXPECT_FALSE(Judge(status).healthy);
+  EXPECT_FALSE(Judge(status).settled);
   status.before_05 = true;
-  EXPECT_TRUE(Judge(status).healthy);
+  EXPECT_TRUE(Judge(status).settled);
+  EXPECT_FALSE(Judge(status).healthy);
   EXPECT_FALSE(Judge(status).safe);
   EXPECT_THAT(Judge(status).sentences, Contains(HasSubstr("once every node is upgraded")));
+}
+
+TEST(Health, AHiddenHostIsNotSafeAmongSeveralMachinesButHoldsNoUpgradeUp) {
+  ClusterStatus status = TwoNodes();
+  status.nodes[1].counters["host_hidden_now"] = 1;
+  EXPECT_FALSE(Judge(status).safe);
+  EXPECT_FALSE(Judge(status).healthy);
+  EXPECT_TRUE(Judge(status).settled);
+  EXPECT_THAT(Judge(status).sentences.front(), StartsWith("AT RISK: Node 2 may share a host"));
+  status.on_one_machine = true;
+  EXPECT_TRUE(Judge(status).healthy);
+}
+
+TEST(Health, ARackWithMostOfEtcdIsNotHealthyButHoldsNoUpgradeUp) {
+  ClusterStatus status = TwoNodes();
+  status.nodes[0].counters["etcd_needs_one_rack_now"] = 1;
+  EXPECT_TRUE(Judge(status).safe);
+  EXPECT_TRUE(Judge(status).settled);
+  EXPECT_FALSE(Judge(status).healthy);
+}
+
+TEST(Health, SaysWhatItTakesForGrantedAboutHosts) {
+  ClusterStatus status = TwoNodes();
+  status.nodes[1].counters["unnamed_guest_now"] = 1;
+  EXPECT_THAT(Judge(status).sentences, Contains(StartsWith("Node 2 may be in a virtual machine")));
+  status.on_one_host = true;
+  EXPECT_THAT(Judge(status).sentences, Contains(HasSubstr("containers of one host")));
 }
 
 TEST(Health, IsSafeButNotHealthyWhileNodesReportAProblem) {

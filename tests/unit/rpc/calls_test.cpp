@@ -205,6 +205,29 @@ TEST_F(Calls, ConnectionsPastTheLimitAreToldSo) {
   EXPECT_TRUE(Call<Echo>(caller, "").ok());
 }
 
+TEST_F(Calls, ConnectionsThatNeverSpeakGiveWayAtTheLimit) {
+  max_connections = 4;
+  Restart();
+  std::vector<std::unique_ptr<Connection>> silent(max_connections);
+  for (auto& one : silent) one = *world.Run(world.runtime().network().Connect(kAddress));
+  world.RunFor(2s);
+  for (int attempt = 0; attempt < 2 && heard.empty(); ++attempt) {
+    std::ignore = Call<Echo>(caller, "");
+    world.RunFor(1s);
+  }
+  EXPECT_EQ(heard.size(), 1U);
+}
+
+TEST_F(Calls, ASlowHelloIsAwaitedWhileThereIsRoom) {
+  max_connections = 4;
+  Restart();
+  std::vector<std::unique_ptr<Connection>> silent(max_connections - 1);
+  for (auto& one : silent) one = *world.Run(world.runtime().network().Connect(kAddress));
+  world.RunFor(10s);
+  EXPECT_TRUE(Call<Echo>(caller, "").ok());
+  EXPECT_EQ(counters["connections_now"], max_connections);
+}
+
 TEST_F(Calls, ThousandsOfPollsShareAConnectionAndTheExcessIsRefused) {
   constexpr int kPolls = 20'000;
   int answered = 0;

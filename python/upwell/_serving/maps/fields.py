@@ -10,7 +10,9 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from upwell._cells.coding import with_bounds
 from upwell._files.gathering import gather
+from upwell._fills import cf_attrs, has_time_units
 from upwell._native import RangeSet, names_time, shown_steps, withheld_steps
 from upwell._serving import unpacking
 from upwell._serving.addresses import Address
@@ -20,6 +22,7 @@ from upwell._serving.maps.numbers import Numbers
 from upwell._serving.views import Steps
 from upwell._session import Session
 from upwell._spec import dims_of
+from upwell._views.clocks import Clock
 from upwell._views.codings import Coding
 from upwell._views.joined import Joined
 from upwell._views.parts import Field
@@ -48,6 +51,12 @@ def _as_meant(label: xr.Variable, counts: xr.Variable, stored: Field) -> xr.Vari
     return label.copy(data=cells)
 
 
+def _undated(attrs: Mapping[str, Mapping[str, Any]]) -> Any:
+    """For `decode_times`. Units such as "hours since analysis" leave a variable its numbers."""
+    dated = {name: own for name, own in with_bounds(attrs).items() if has_time_units(own)}
+    return {name: False for name, own in dated.items() if not Clock.of(own, np.dtype(float))}
+
+
 @dataclass(frozen=True)
 class Fields:
     dataset: xr.Dataset
@@ -60,7 +69,9 @@ class Fields:
 
     @classmethod
     def of_view(cls, view: View) -> "Fields":
-        dataset = xr.decode_cf(xr.Dataset(variables_of(view, {}), attrs=view.attrs))
+        own = variables_of(view, {})
+        undated = _undated({name: variable.attrs for name, variable in own.items()})
+        dataset = xr.decode_cf(xr.Dataset(own, attrs=view.attrs), decode_times=undated or True)
 
         @functools.cache
         def stored(name: str) -> Numbers:
@@ -73,7 +84,12 @@ class Fields:
     @classmethod
     def of_group(cls, session: Session, address: Address) -> "Fields":
         root = replace(gather(session, address.path, 1)[0], groups={})
-        dataset, runs = dataset_of(session, root, {}), Steps.of(root, address).runs
+        runs, sizes = Steps.of(root, address).runs, root.sizes()
+        # xarray refuses a scalar that has the name of a dimension.
+        kept = {n: info for n, info in root.arrays.items() if not (info.spec.scalar and n in sizes)}
+        root = replace(root, arrays=kept)
+        undated = _undated({name: cf_attrs(info.spec) for name, info in kept.items()})
+        dataset = dataset_of(session, root, {}, decode_times=undated or True)
         raw = dataset_of(session, root, {}, mask_and_scale=False, decode_times=False)
         labels = {
             dim: _as_meant(dataset.variables[dim].load(), raw.variables[dim], Field(info))

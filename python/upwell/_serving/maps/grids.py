@@ -23,6 +23,7 @@ MAX_GRID_CELLS = 20_000_000  # The tree of one that is not regular takes about 6
 MAX_KEPT_GRIDS = 4
 MAX_KNOWN_DIGESTS = 1024  # Of one dataset, whose grid may differ at each step.
 MARKER_DEGREES = 999  # A longitude that is as large marks a cell without a place.
+_STEPS_NAME = re.compile(r"(?i)step|rec|iter|frame|cycle|member|lead|init")
 _REMARK = re.compile(r"\s*[(,;].*(?i:negative).*")  # As in "degrees (west is negative)".
 _BACKWARDS = re.compile(r"(?i:west|south|w$|[_ °]s$)|[a-z]S$")  # As "degreeS", but not "degrees".
 
@@ -57,14 +58,25 @@ class Grids:
         """Only a track, such as a ship's, is searched along its steps."""
         dims = self._fields.dims_of(name)
         inner = [dim for dim in dims if not self._counts_steps(dim)]
-        return inner if inner or self._fields.is_view else dims
+        if self._fields.is_view:
+            return inner
+        return (
+            dims if not inner or (len(dims) == 2 and not any(map(self._is_time, dims))) else inner
+        )
+
+    def _is_time(self, dim: str) -> bool:
+        """A file's unlimited dimension becomes that of the steps, even if it is a map's rows."""
+        is_named = names_time(dim) or bool(_STEPS_NAME.search(dim))
+        is_dated = dating.has_times_along(self._fields.dataset, [dim])
+        return self._counts_steps(dim) and (is_named or is_dated)
 
     def _counts_steps(self, dim: str) -> bool:
         return dim in self._fields.run_dims | self._fields.dated_dims or names_time(dim)
 
     def holds_steps(self, grid: Grid, variables: Sequence[str]) -> bool:
         """Whether its cells are the variables' steps, as those of a track are."""
-        if steps := {*filter(self._counts_steps, self._fields.dims_of(*variables))}:
+        is_step = self._is_time if len(grid.dims) > 1 else self._counts_steps
+        if steps := {*filter(is_step, self._fields.dims_of(*variables))}:
             return not steps.isdisjoint(grid.dims)
         return dating.has_times_along(self._fields.dataset, grid.dims)
 

@@ -253,16 +253,46 @@ class Commit(Catalog):
     def write(self, path, step):
         if path not in self.arrays or self.arrays[path].dropped >> step & 1:
             raise NotModelled("a restart may write behind the window")
-        self._write(path, self._step([path], step))
+        steps = self._step([path], step)
+        self._write(path, steps)
+        if not self.arrays[path].published & steps:
+            for one in self._led_by(path):
+                self._outdate(one, steps & self.arrays[one].asked)
+
+    def _led_by(self, path):
+        run = self.run(self.holder(path), self.arrays[path].dim) if "/" in path else []
+        run = [one for one in run if not self.arrays[one].is_label]
+        if path not in (leaders := self.deciding(run)):
+            return []
+        return [one for one in run if one not in leaders and within(path, self.pace(one))]
+
+    def _outdate(self, path, steps):
+        array = self.arrays[path]
+        old = steps & array.written & ~array.dropped
+        published, withdrawn = array.published & ~old, array.withdrawn | old
+        self.change(path, published=published, withdrawn=withdrawn, stale=array.stale | old)
+        self.change(path, asked=array.asked & ~steps)
 
     def publish(self, path, step):
         steps, self.followers = self._step(self._covered(path), step), self._followers(path)
         for one in self._covered(path):
+            if one not in self.followers:
+                self._publish(one, steps)
+        for one in {late for own in self._covered(path) for late in self._led_by(own)}:
+            array, run = self.arrays[one], self.run(self.holder(one), self.arrays[one].dim)
+            beside = [other for other in run if within(other, self.pace(one))]
+            back = steps & array.asked & self.whole_steps(beside)  # The restart has been undone.
+            self.change(one, stale=array.stale & ~back, asked=array.asked & ~back)
+        for one in self.followers:
             array = self.arrays[one]
-            if one not in self.followers or steps & array.written & ~array.stale & ~array.dropped:
+            if steps & array.written & ~array.stale & ~array.dropped:
                 self._publish(one, steps)
 
     def unpublish(self, path, step):
+        for one in self._followers(path):
+            array = self.arrays[one]
+            steps = first(array.length) & ~first(step) & ~array.stale
+            self.change(one, asked=array.asked | steps)
         for one in self._covered(path):
             array = self.arrays[one]
             steps = first(array.length) & ~first(step)

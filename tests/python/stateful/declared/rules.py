@@ -67,6 +67,7 @@ class Array(NamedTuple):
     dropped: int = 0
     written: int = 0
     stale: int = 0  # Withdrawn, and not written since.
+    asked: int = 0  # Of a late variable: the model has restarted there, and has yet to write.
     late: bool = False
     window: int | None = None  # Its own. Zero keeps all.
     restored: int = 0  # Unless it lacks the mark, the number of the restore that it came with.

@@ -1,0 +1,131 @@
+#include <gtest/gtest.h>
+
+#include "log/datasets/step_rules.h"
+#include "test_log.h"
+
+namespace upwell {
+namespace {
+
+// The run "g" has published four steps of "u" and "v", and of "late", which came after them.
+class InterruptedRun {
+ public:
+  explicit InterruptedRun(Level level) : log(1, level) {
+    for (const int node : {1, 2}) log.Serve(0, log.Register(node));
+    u = log.Create("g/u", 4);
+    v = log.Create("g/v", 4);
+    for (const ArrayId array : {u, v}) Fill(array);
+    Fill(late = log.Create("g/late", 4));
+  }
+
+  void Unpublish(std::int64_t step, const std::vector<ArrayId>& arrays, bool keeps = false) {
+    pb::Record record = log.NewChange();
+    for (const ArrayId array : arrays) {
+      pb::Edit::Steps& steps = *record.mutable_change()->add_edits()->mutable_unpublish();
+      steps.set_array(Raw(array));
+      steps.set_start(step);
+      steps.set_supersedes(!keeps);
+    }
+    log.Accept(record);
+  }
+
+  void Write(ArrayId array, const Range& steps) {
+    pb::Record record = log.NewChange();
+    pb::Change& change = *record.mutable_change();
+    change.add_parts()->set_array(Raw(array));
+    Encode(Box{steps}, change.mutable_parts(0)->mutable_box());
+    for (const Seat& seat : log.state().shards[0].write_set) {
+      change.add_ack_shards(0);
+      change.add_ack_members(Raw(seat.member));
+    }
+    log.Accept(record);
+  }
+
+  Status Publish(const Range& range, const std::vector<ArrayId>& arrays) {
+    pb::Record record = log.NewChange();
+    for (const ArrayId array : arrays) {
+      pb::Edit::Steps& steps = *record.mutable_change()->add_edits()->mutable_publish();
+      steps.set_array(Raw(array));
+      steps.set_start(range.start);
+      steps.set_stop(range.stop);
+      steps.set_if_written(array == late && arrays.size() > 1);
+    }
+    return log.Append(record);
+  }
+  Status Publish(std::int64_t step) { return Publish({step, step + 1}, {u, v, late}); }
+
+  RangeSet Hidden() const { return OutdatedSteps(*log.state().catalog->Find(late))["time"]; }
+
+  TestLog log;
+  ArrayId u{}, v{}, late{};
+
+ private:
+  void Fill(ArrayId array) {
+    Write(array, {0, 4});
+    EXPECT_TRUE(Publish({0, 4}, {array}).ok());
+  }
+};
+
+class RestartBeforeTheUpgrade : public testing::TestWithParam<Level>, protected InterruptedRun {
+ protected:
+  RestartBeforeTheUpgrade() : InterruptedRun(GetParam()) { Unpublish(1, {u, v, late}); }
+  void Upgrade() { log.level = Level::kRelease08; }
+};
+
+TEST_P(RestartBeforeTheUpgrade, MixesNoStepThatIsBegunAfterIt) {
+  Upgrade();
+  Write(late, {1, 2});
+  Write(u, {1, 2});
+  EXPECT_EQ(Publish(1).code(), Code::kInvalidArgument);
+  Write(v, {1, 2});
+  EXPECT_TRUE(Publish(1).ok());
+  EXPECT_EQ(Hidden(), RangeSet(1, 4));
+}
+
+TEST_P(RestartBeforeTheUpgrade, GoesOnInAStepThatWasBegunBeforeIt) {
+  Write(u, {1, 2});
+  Write(late, {1, 2});
+  Upgrade();
+  EXPECT_EQ(Publish(1).code(), Code::kInvalidArgument);
+  Write(v, {1, 2});
+  EXPECT_TRUE(Publish(1).ok());
+  EXPECT_EQ(Hidden(), RangeSet(2, 4));
+}
+
+TEST_P(RestartBeforeTheUpgrade, BringsBackNoLateStepThatItHadReplaced) {
+  for (const ArrayId array : {u, v}) Write(array, {1, 3});
+  EXPECT_TRUE(Publish(1).ok());
+  Upgrade();
+  for (const std::int64_t step : {2, 3}) EXPECT_TRUE(Publish(step).ok());
+  EXPECT_EQ(Hidden(), RangeSet(1, 3));
+}
+
+INSTANTIATE_TEST_SUITE_P(Levels, RestartBeforeTheUpgrade,
+                         testing::Values(Level::kRelease06, Level::kRelease07, Level::kRelease08));
+
+TEST(Attempts, ForcingThatWasKeptAtLevel7StaysKept) {
+  InterruptedRun run(Level::kRelease07);
+  run.Unpublish(1, {run.u, run.v, run.late});
+  run.Unpublish(1, {run.v}, /*keeps=*/true);
+  run.log.level = Level::kRelease08;
+  run.Write(run.u, {1, 2});
+  EXPECT_TRUE(run.Publish(1).ok());
+}
+
+TEST(Attempts, TheRestartOfAClientThatNeverSupersedesShowsNoOldLateCells) {
+  InterruptedRun run(Level::kRelease08);
+  run.Unpublish(3, {run.u, run.v, run.late}, /*keeps=*/true);
+  for (const ArrayId array : {run.u, run.v}) run.Write(array, {3, 4});
+  EXPECT_TRUE(run.Publish(3).ok());
+  EXPECT_EQ(run.Hidden(), RangeSet(3, 4));
+}
+
+TEST(Attempts, ARestartThatHasBeenUndoneLeavesNoMarks) {
+  InterruptedRun run(Level::kRelease08);
+  run.Unpublish(1, {run.u, run.v, run.late});
+  for (const std::int64_t step : {1, 2, 3}) EXPECT_TRUE(run.Publish(step).ok());
+  for (const auto& [id, array] : run.log.state().catalog->arrays)
+    EXPECT_TRUE(array->steps.reruns.empty()) << array->spec.name;
+}
+
+}  // namespace
+}  // namespace upwell
