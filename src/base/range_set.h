@@ -2,8 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <vector>
+
+#include <absl/container/btree_map.h>
 
 #include "upwell/box.h"
 
@@ -11,6 +12,9 @@ namespace upwell {
 
 class RangeSet {
  public:
+  // A set of many runs is copied with its array's entry, so it takes few allocations.
+  using Runs = absl::btree_map<std::int64_t, std::int64_t>;
+
   RangeSet() = default;
   RangeSet(std::int64_t start, std::int64_t stop) { Add(start, stop); }
   static RangeSet Of(const std::vector<Range>& runs);
@@ -39,14 +43,17 @@ class RangeSet {
   bool operator==(const RangeSet&) const = default;
 
   // From start to stop. Runs neither overlap nor touch.
-  const std::map<std::int64_t, std::int64_t>& runs() const { return runs_; }
+  const Runs& runs() const { return runs_; }
   std::vector<Range> Ranges() const;
 
+  friend RangeSet operator&(const RangeSet& set, const RangeSet& other);
+
  private:
-  std::map<std::int64_t, std::int64_t> runs_;
+  Runs::const_iterator FirstEndingAfter(std::int64_t index) const;
+
+  Runs runs_;
 };
 
-RangeSet operator&(RangeSet set, const RangeSet& other);
 RangeSet operator|(RangeSet set, const RangeSet& other);
 RangeSet operator-(RangeSet set, const RangeSet& other);
 
