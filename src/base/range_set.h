@@ -47,6 +47,7 @@ class RangeSet {
   std::vector<Range> Ranges() const;
 
   friend RangeSet operator&(const RangeSet& set, const RangeSet& other);
+  friend RangeSet operator-(const RangeSet& set, const RangeSet& other);
 
  private:
   Runs::const_iterator FirstEndingAfter(std::int64_t index) const;
@@ -55,6 +56,5 @@ class RangeSet {
 };
 
 RangeSet operator|(RangeSet set, const RangeSet& other);
-RangeSet operator-(RangeSet set, const RangeSet& other);
 
 }  // namespace upwell

@@ -57,6 +57,13 @@ bool WidenToItsReach(ArrayEntry& array) {
   return reached != shape;
 }
 
+bool SpansOtherAxes(const CommittedWrite::Part& part, int axis) {
+  for (int dim = 0; dim < part.box.rank(); ++dim) {
+    if (dim != axis && part.box[dim].count() != part.array->shape[dim]) return false;
+  }
+  return true;
+}
+
 Status TooLargeToEmpty(const ArrayEntry& array) {
   return Error(
       Code::kLimitExceeded,
@@ -100,7 +107,8 @@ Status TooScattered(const ArrayEntry& array) {
 }
 
 bool AddAmong(const Range& steps, const RangeSet& among, RangeSet& to) {
-  for (const auto& [start, stop] : among.runs()) {
+  const RangeSet near = among & RangeSet(steps.start, steps.stop);
+  for (const auto& [start, stop] : near.runs()) {
     const Range own = Clip(steps, start, stop);
     if (own.count() > 0 && own.step == 1) to.Add(own.start, own.stop);
     for (std::int64_t step = own.start; own.step > 1 && step < own.stop; step += own.step) {
@@ -112,12 +120,7 @@ bool AddAmong(const Range& steps, const RangeSet& among, RangeSet& to) {
 }
 
 bool FillsItsSteps(const CommittedWrite::Part& part, int axis) {
-  for (int dim = 0; dim < part.box.rank(); ++dim) {
-    const bool is_whole =
-        dim == axis ? part.box[dim].step == 1 : part.box[dim].count() == part.array->shape[dim];
-    if (!is_whole) return false;
-  }
-  return true;
+  return part.box[axis].step == 1 && SpansOtherAxes(part, axis);
 }
 
 std::int64_t ChunksOfSteps(const ArrayEntry& array, int axis, const RangeSet& steps) {
@@ -160,7 +163,12 @@ Status Renewal::AddClears(const LogState& state, const Catalog& after,
         std::int64_t& last = last_written_[own->second.run][id];
         last = std::max(last, steps.stop - 1);
       }
-      if (FillsItsSteps(part, axis)) filled[own->first].Add(steps.start, steps.stop);
+      if (FillsItsSteps(part, axis)) {
+        filled[own->first].Add(steps.start, steps.stop);
+      } else if (state.level >= Level::kRelease08 && SpansOtherAxes(part, axis)) {
+        // Each step of a stride would take a clear of its own. Any that are left out get one.
+        std::ignore = AddAmong(steps, own->second.renewed, filled[own->first]);
+      }
     }
   }
   std::int64_t chunks = 0;

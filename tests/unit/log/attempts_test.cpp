@@ -28,7 +28,9 @@ class InterruptedRun {
     log.Accept(record);
   }
 
-  void Write(ArrayId array, const Range& steps) {
+  void Write(ArrayId array, const Range& steps) { log.Accept(WriteOf(array, steps)); }
+
+  pb::Record WriteOf(ArrayId array, const Range& steps) {
     pb::Record record = log.NewChange();
     pb::Change& change = *record.mutable_change();
     change.add_parts()->set_array(Raw(array));
@@ -37,7 +39,7 @@ class InterruptedRun {
       change.add_ack_shards(0);
       change.add_ack_members(Raw(seat.member));
     }
-    log.Accept(record);
+    return record;
   }
 
   Status Publish(const Range& range, const std::vector<ArrayId>& arrays) {
@@ -117,6 +119,18 @@ TEST(Attempts, TheRestartOfAClientThatNeverSupersedesShowsNoOldLateCells) {
   for (const ArrayId array : {run.u, run.v}) run.Write(array, {3, 4});
   EXPECT_TRUE(run.Publish(3).ok());
   EXPECT_EQ(run.Hidden(), RangeSet(3, 4));
+}
+
+// Every node would spend a clear, a piece and a deed of the history on each step.
+TEST(Attempts, AStrideThatFillsItsStepsNeedsNoClears) {
+  InterruptedRun run(Level::kRelease08);
+  run.Unpublish(0, {run.u});
+  std::size_t parts = 0;
+  const auto count = [&](const AppliedRecord& applied) {
+    if (applied.write != nullptr) parts += applied.write->parts.size();
+  };
+  ASSERT_TRUE(run.log.machine.Apply(run.log.BatchOf(run.WriteOf(run.u, {0, 4, 2})), count).ok());
+  EXPECT_EQ(parts, 1);
 }
 
 TEST(Attempts, ARestartThatHasBeenUndoneLeavesNoMarks) {
