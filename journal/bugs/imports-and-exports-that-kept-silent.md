@@ -1,6 +1,6 @@
 # Imports and exports that left out or mislabelled data in silence
 
-A tester, which was a model, found these. The scripts and leads are in [testers/connectors](../testers/connectors/NOTES.md).
+A tester, which was a model, found these. The notes and leads are in [testers/connectors](../testers/connectors.md).
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

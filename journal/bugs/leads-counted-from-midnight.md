@@ -15,4 +15,4 @@ A view is refused if those starts do not ascend with the names, as when a templa
 
 **Tests.** The last two of `tests/python/test_views_of_parts.py`.
 
-A [tester](../testers/part-fixes), which was a model, found that this fix doubled the hours of cycles that store their start as `float32` seconds since 1970. A stored date now counts as the cycle's name if its type cannot tell them apart. The test is `test_a_stored_date_that_only_misses_the_cycles_name_shifts_nothing`.
+A [tester](../testers/part-fixes.md), which was a model, found that this fix doubled the hours of cycles that store their start as `float32` seconds since 1970. A stored date now counts as the cycle's name if its type cannot tell them apart. The test is `test_a_stored_date_that_only_misses_the_cycles_name_shifts_nothing`.

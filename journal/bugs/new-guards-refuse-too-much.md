@@ -47,4 +47,4 @@ The first idea was to try the stored label's rounding too. That would also have 
 
 **Tests.** The first two of `tests/python/test_needless_refusals.py`.
 
-A [tester](../testers/part-fixes), which was a model, then found that a server of 0.5.0 beside upgraded nodes no longer ended an address for a new valid range, since it does not read the list of ranges. Replies now count those changes in `changed_at`, and give newer clients the exact one apart (`MarksToSend`, with a test of that name).
+A [tester](../testers/part-fixes.md), which was a model, then found that a server of 0.5.0 beside upgraded nodes no longer ended an address for a new valid range, since it does not read the list of ranges. Replies now count those changes in `changed_at`, and give newer clients the exact one apart (`MarksToSend`, with a test of that name).

@@ -1,6 +1,6 @@
 # The parts of a commit meant different steps
 
-**Found by** a tester, which was a model. Its scripts are in [testers/core](../testers/core). 0.5.0 has all of these, and none needs a fault.
+**Found by** a tester, which was a model. Its notes are in [testers/core](../testers/core.md). 0.5.0 has all of these, and none needs a fault.
 
 | How it showed | Cause | Now |
 | --- | --- | --- |
@@ -15,12 +15,12 @@
 
 **A wrong guess.** The first plan was to find a part's added steps by its `Take` edits. But a step that keeps its time and cells is not taken until it is published, and that is the usual restart. The check goes by the append's condition instead.
 
-**The first fix** left gaps, which [a second tester](../testers/part-fixes), also a model, found within ten minutes:
+**The first fix** left gaps, which [a second tester](../testers/part-fixes.md), also a model, found within ten minutes:
 
 - It compared the append with the tickets' largest extent. That missed ranks, tickets of two steps and a fresher ticket, and refused a ticket whose resize had grown nothing. Only the part knows what it meant to add.
 - `-1` followed the added step only in arrays that had withdrawn steps of their own, and `:-1` not at all.
 - A slice past the end was still lost if the step was added outside the commit. The log now checks that array's shape.
 
-[A third](../testers/late-fixes) found that those repairs refused two ordinary programs: tickets for several steps that are made ahead and committed one by one, and a correction in blocks whose last passes the end, beside a model that appends. So a part names the step that it writes, not the length that it found, and only a slice that selects no step is a condition. It also found that one part's new marker failed another's condition on the attributes. Such conditions now come first.
+[A third](../testers/late-fixes.md) found that those repairs refused two ordinary programs: tickets for several steps that are made ahead and committed one by one, and a correction in blocks whose last passes the end, beside a model that appends. So a part names the step that it writes, not the length that it found, and only a slice that selects no step is a condition. It also found that one part's new marker failed another's condition on the attributes. Such conditions now come first.
 
 **Left as it is.** `:` in a part means the steps that the array had when the part was made. A ticket that overwrites all old steps may stand beside one that adds a step.

@@ -1,6 +1,6 @@
 # Ranks that kept running beside a restart
 
-**Found by** a tester, which was a model, in [testers/core](../testers/core). 0.5.0 has both.
+**Found by** a tester, which was a model, in [testers/core](../testers/core.md). 0.5.0 has both.
 
 1. A rank's part for hour 12 waited for a slow rank. Meanwhile the run restarted, and published hour 9 in that step. The collective write then overwrote it. Tickets are refused in this case.
 2. A model that rolled back to before its window, without exiting, got `Dropped` for each expired step, however often it tried.

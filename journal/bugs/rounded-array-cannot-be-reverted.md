@@ -1,6 +1,6 @@
 # A rounded array with a valid range could not be reverted
 
-**Found by** a tester, which was a model, in [testers/core](../testers/core). `revert` told the newest client to upgrade. 0.5.0 does not have this bug.
+**Found by** a tester, which was a model, in [testers/core](../testers/core.md). `revert` told the newest client to upgrade. 0.5.0 does not have this bug.
 
 **Cause.** Level 6 refuses cells that do not say which limits their rounding has spared, since clients of 0.4.0 spare none. A revert copies stored cells and rounds nothing, so it says nothing either.
 

@@ -1,6 +1,6 @@
 # Exports and mirrors destroyed attached files behind links
 
-A tester, which was a model, found three cases. Their scripts are in [testers/connectors](../testers/connectors/NOTES.md).
+A tester, which was a model, found three cases. The notes are in [testers/connectors](../testers/connectors.md).
 
 | Script | How it showed | Cause |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Fixes of views and series refused or masked too much
 
-A tester, which was a model, compared ordinary programs before and after those fixes. Its scripts are in [testers/restarts-views](../testers/restarts-views), and it saw each fail.
+A tester, which was a model, compared ordinary programs before and after those fixes. Its notes are in [testers/restarts-views](../testers/restarts-views.md), and it saw each fail.
 
 | What the fix had broken | The rule |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Views joined other maps, counted invalid cells, and did not await chosen members
 
-A tester, which was a model, found these three in the first fixes of 0.6.0. Its scripts are in [testers/datasets](../testers/datasets). None needs a fault.
+A tester, which was a model, found these three in the first fixes of 0.6.0. Its notes are in [testers/datasets](../testers/datasets.md). None needs a fault.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |

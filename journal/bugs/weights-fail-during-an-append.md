@@ -1,6 +1,6 @@
 # A weighted reduction failed while the run grew
 
-**Found by** a tester, which was a model, in [testers/core](../testers/core). With another variable of the run as weights, 20 of 48 calls beside an appending model raised "the weights lack some of the selected labels".
+**Found by** a tester, which was a model, in [testers/core](../testers/core.md). With another variable of the run as weights, 20 of 48 calls beside an appending model raised "the weights lack some of the selected labels".
 
 **Cause.** The weights were matched with the cells by their present lengths, and the snapshot was taken afterwards.
 

@@ -1,6 +1,6 @@
 # Leads
 
-The models that fixed the bugs of 0.5.0 left these suspicions, mostly from reading. Each tester's own are in its `NOTES.md`. Some have since become [known issues](../../docs/known-issues.md).
+The models that fixed the bugs of 0.5.0 left these suspicions, mostly from reading. Each tester's own are in its notes, beside this file. Some have since become [known issues](../../docs/known-issues.md).
 
 ## Reproduced, and not yet fixed
 
