@@ -10,4 +10,12 @@
 
 **Test.** `test_weights_of_another_version_of_the_group_go_by_their_labels` in `tests/python/test_reduce_weights.py`. Its three cases failed before the fix.
 
-**Left.** A second tester took the weights from a snapshot of their array alone. That holds no coordinate, so they have no labels and go by index, like a NumPy array. To refuse them would also refuse the usual case, in which the labels have not changed, and the client cannot tell the two apart. No fix was tried. `test_weights_of_a_snapshot_of_one_array_are_not_matched_by_index` is expected to fail.
+**A snapshot of one array.** A second tester took the weights from a snapshot of their array alone. That holds no coordinate, so they went by index. The same held for the cells.
+We had thought that the client cannot tell whether the labels have changed since. It can: the log counts a restart of each variable whose labels change, and notes when a coordinate's name last meant something else.
+If either shows no change, the present labels stand for the snapshot's. Otherwise the reduction is refused, unless the other side has no labels.
+
+**Cost.** Such a reduction takes a few more requests. It is also refused if the snapshot's array has since been replaced under equal labels, since the old ones are gone.
+
+**Left.** If both sides are such snapshots and both have lost their labels, they go by index. Two snapshots that were taken together look just so.
+
+**Tests.** The last two in `tests/python/test_reduce_weights.py`.

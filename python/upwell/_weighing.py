@@ -16,6 +16,8 @@ from upwell._steps import kept_runs
 from upwell._values import indexes_of
 from upwell.errors import NotFound, OutcomeUnknown, PermissionDenied, Unavailable
 
+_LOST = object()  # Labels that may have changed since a snapshot that does not hold them.
+
 
 @dataclass(frozen=True)
 class StoredWeights:
@@ -181,9 +183,48 @@ def _matched(array: Any, weights: Any, named: Any) -> Any:
         for dim, length in zip(weights.dims, weights.shape, strict=True):
             places |= {dim: np.arange(length)} if sizes.get(dim) == length else {}
         if not _share_labels(array, weights):
-            labels = {(dim, dim): labels_of(weights, dim, dim) for dim in weights.dims}
+            for dim in weights.dims:
+                places |= _places_by_labels(array, weights, dim) if dim in sizes else {}
     for dim, name in sorted(labels, key=lambda index: index[0] == index[1]):  # Its own index wins.
         theirs = labels[dim, name]
         if theirs is not None and (ours := labels_of(array, dim, name)) is not None:
-            places[dim] = np.arange(len(ours)) if ours.equals(theirs) else theirs.get_indexer(ours)
+            places[dim] = _places(ours, theirs)
     return replace(named, places=places)
+
+
+def _places(ours: Any, theirs: Any) -> Any:
+    return np.arange(len(ours)) if ours.equals(theirs) else theirs.get_indexer(ours)
+
+
+def _places_by_labels(array: Any, weights: Any, dim: str) -> dict[str, Any]:
+    ours, theirs = _labels_at_its_version(array, dim), _labels_at_its_version(weights, dim)
+    if ours is None or theirs is None or ours is theirs:
+        return {}
+    if ours is _LOST or theirs is _LOST:
+        raise ValueError(
+            f"the labels of {(array if ours is _LOST else weights).name!r} along {dim!r} may have "
+            "changed since its snapshot, which holds none; take the snapshot of its group, or "
+            "pass the weights' values to match them by index"
+        )
+    return {dim: _places(ours, theirs)}
+
+
+def _labels_at_its_version(handle: Any, dim: str) -> Any:
+    """A snapshot of an array alone holds none, so the present ones do unless they have changed."""
+    session, then = handle._session, handle._native.info()
+    labels, group = labels_of(handle, dim, dim), posixpath.dirname(then.spec.name)
+    if labels is not None or session.snapshot is None or not group:
+        return labels
+    with contextlib.suppress(PermissionDenied):
+        if session.list(group, 0).groups:
+            return None
+    live = replace(session, snapshot=None, temporary=False)
+    try:
+        labels = labels_of(type(handle)(live, live.open_array(then.id)), dim, dim)
+        now = live.list(_native.reference(then.spec.name, then.id), 0, missing_ok=False)
+    except NotFound:
+        return _LOST
+    # Each of these also rises for other reasons.
+    if now.arrays[0].restarts != then.restarts and now.reused_at > session.snapshot.info.version:
+        return _LOST
+    return labels if labels is None else labels[: handle.shape[handle.dims.index(dim)]]

@@ -131,12 +131,38 @@ def test_weights_of_another_version_of_the_group_go_by_their_labels(store, name,
             assert cells["sst"].reduce("mean", weights=weights["south"]) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its snapshot holds no labels")
-def test_weights_of_a_snapshot_of_one_array_are_not_matched_by_index(store, name, url):
+@pytest.fixture
+def sea(store, name, url):
     data = xr.Dataset(
         {"sst": ("lat", [1.0, 2, 3]), "south": ("lat", [1.0, 0, 0])}, {"lat": [-60, 0, 60]}
     )
-    upwell.to_upwell(data, url)
-    with store[name]["south"].snapshot() as south:
-        upwell.to_upwell(data.sortby("lat", ascending=False), url, mode="w")
-        assert store[name]["sst"].reduce("mean", weights=south) == 1
+    upwell.to_upwell(data, f"{url}/sea")
+    upwell.to_upwell(data.sortby("lat", ascending=False), f"{url}/flipped")
+    return store[f"{name}/sea"]
+
+
+def test_a_snapshot_of_one_array_goes_by_its_labels_while_they_are_the_same(store, name, sea):
+    with sea["south"].snapshot() as south, sea["sst"].snapshot() as sst:
+        sea["south"][:] = 1
+        sea["sst"].unpublish(0)
+        for cells in (sea["sst"], sst, store[f"{name}/flipped/sst"]):
+            assert cells.reduce("mean", weights=south) == 1
+        assert sst.reduce("mean", weights=store[f"{name}/flipped/south"]) == 1
+
+
+@pytest.mark.parametrize("older", ["sst", "south"])
+@pytest.mark.parametrize("way", ["replaced", "written", "moved in"])
+def test_a_snapshot_of_one_array_is_refused_once_its_labels_have_changed(
+    store, name, url, sea, older, way
+):
+    with sea[older].snapshot() as old:
+        if way == "replaced":
+            upwell.to_upwell(xr.load_dataset(f"{url}/flipped"), f"{url}/sea", mode="w")
+        elif way == "written":
+            sea["lat"][:] = [60, 0, -60]
+        else:
+            sea.delete("lat")
+            store.rename(f"{name}/flipped/lat", f"{name}/sea/lat")
+        pair = {last: store[f"{name}/sea/{last}"] for last in ("sst", "south")} | {older: old}
+        with pytest.raises(ValueError, match="snapshot of its group"):
+            pair["sst"].reduce("mean", weights=pair["south"])
