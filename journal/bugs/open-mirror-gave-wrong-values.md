@@ -13,7 +13,11 @@
 | Other keys, by another separator | There are only two, and the reader would get fill, not an error. The ledger and each listing would have to know of both. |
 | A further codec, such as a checksum | Not every reader has it. |
 
-**Left.** The mirror remembers nothing of an array that it has deleted in an earlier update, a scalar has no chunks to change, and an array whose attributes are edited in place keeps its chunks. There an open reader still applies the attributes that it has. Icechunk has no such case.
+**Two more ways.** An array whose packing or markers were edited in place kept its chunks. It is now sent again in chunks of another size, like one that was replaced, and is missing from a plain mirror meanwhile.
+And the mirror remembered nothing of an array that it had deleted in an earlier update. It now keeps the type, coding and chunks of the last 4,096 in `former.json`. They are not in the ledger, which is stored twice in each update, and which 0.7.0 must still read.
+`test_an_open_reader_fails_however_the_packing_changes` shows both.
+
+**Left.** A scalar has no chunks to change. An edit of `units` alone keeps the chunks, since a run that starts again each day makes one each day. There an open reader still applies the attributes that it has. Icechunk has no such case.
 
 **Test.** `test_an_open_reader_never_unpacks_the_cells_of_another_packing`.
 

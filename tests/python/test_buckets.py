@@ -174,7 +174,8 @@ def test_whichever_request_of_a_killed_mirror_lands_late_the_next_update_undoes_
         assert any("/claimed/" in key for key in keys(target)) != bool(waiting)
         upwell.mirror_files(run, target, recheck=True)
         upwell.mirror_files(run, fresh := f"{target}-fresh")
-        assert keys(target) == keys(fresh)
+        # It remembers the array that it has deleted, for the sake of open readers.
+        assert [key for key in keys(target) if key != ".upwell-mirror/former.json"] == keys(fresh)
         if waiting:
             break
     assert number > 8

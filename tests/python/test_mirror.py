@@ -1,5 +1,6 @@
 """`upwell mirror` into a directory. test_buckets.py has the same in S3."""
 
+import contextlib
 import functools
 import http.server
 import itertools
@@ -575,6 +576,48 @@ def test_an_open_reader_fails_after_two_widenings(store, name, target):
     assert (reader.v.values == 8).all()
     with pytest.raises(ValueError, match=r"reshape|larger than"):
         outdated.v[0].load()
+
+
+@pytest.mark.parametrize("way", ["edited", "deleted first"])
+def test_an_open_reader_fails_however_the_packing_changes(store, name, target, way):
+    run = store.create_group(name)
+
+    def create(scale):
+        attrs = {"scale_factor": scale, "_FillValue": np.int16(-9)}
+        run.create_array("v", (2, 3), "i2", dims=("y", "x"), attrs=attrs)[:] = 8 // scale
+
+    create(1.0)
+    run.create_array("other", 1, "f4", dims="z")
+    upwell.mirror_files(run, target)
+    outdated = xr.open_zarr(target)
+    run["v"].attrs["long_name"] = "speed"
+    upwell.mirror_files(run, target)
+    assert (outdated.v.values == 8).all()
+    if way == "edited":
+        with store.transaction() as change:
+            change.set_attrs(run["v"], {"scale_factor": 2.0})
+            change.write(run["v"], ..., 4)
+    else:
+        run.delete("v")
+        upwell.mirror_files(run, target)
+        create(2.0)
+    upwell.mirror_files(run, target)
+    assert (xr.open_zarr(target).v.values == 8).all()
+    with pytest.raises(ValueError, match=r"reshape|larger than"):
+        outdated.v.load()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps its chunks")
+@pytest.mark.parametrize("shape", [(), (2,)], ids=["the packing of a scalar", "units alone"])
+def test_an_open_reader_applies_no_old_attribute_to_new_cells(store, name, target, shape):
+    key, old, new = ("units", "m", "km") if shape else ("scale_factor", 1.0, 2.0)
+    array = store.create_array(f"{name}/v", shape, "f4", attrs={key: old})
+    upwell.mirror_files(store[name], target)
+    outdated = xr.open_zarr(target, mask_and_scale=False)
+    array.attrs[key], array[...] = new, 4
+    upwell.mirror_files(store[name], target)
+    with contextlib.suppress(ValueError):
+        assert (outdated.v.values != 4).all()
 
 
 def test_an_open_reader_never_unpacks_the_cells_of_another_packing(store, name, target):

@@ -9,10 +9,14 @@ from typing import Any
 
 from upwell._files import zarr_target
 from upwell._mirror.copying import copy_cells, first_relabelled
-from upwell._mirror.ledger import Book, Ledger, Place
+from upwell._mirror.ledger import FOLDER, Book, Ledger, Place
 from upwell._mirror.planning import Documents, Plan
 from upwell._mirror.regions import hull, overlap, region_of
+from upwell._mirror.showing import remembered
 from upwell._session import Session
+
+MAX_FORMER_ARRAYS = 4096  # The latest that were deleted.
+_FORMER_KEY = f"{FOLDER}/former.json"
 
 
 class PlainZarr:
@@ -39,7 +43,26 @@ class PlainZarr:
         return replace(ledger.doubted(), arrays=arrays)
 
     def documents(self) -> Documents:
-        """Those that the store shows now, by path."""
+        """Those that a reader may have open, by path."""
+        return self._former() | self._shown()
+
+    def _former(self) -> Documents:
+        try:
+            stored = json.loads((self._place.get(_FORMER_KEY) or [b"{}"])[0])
+            return {path: remembered(node) for path, node in stored.items()}
+        except (ValueError, TypeError, LookupError, AttributeError):
+            return {}
+
+    def _remember(self, paths: list[str]) -> None:
+        """A reader may outlast a deleted array, and then meet another under its keys."""
+        shown = self._shown() if paths else {}
+        if gone := {p: shown[p] for p in paths if shown.get(p, {}).get("node_type") == "array"}:
+            nodes = [*{p: node for p, node in self._former().items() if p not in gone}.items()]
+            nodes += [(path, remembered(node)) for path, node in gone.items()]
+            self._place.put(_FORMER_KEY, json.dumps(dict(nodes[-MAX_FORMER_ARRAYS:])).encode())
+            self._place.settle()
+
+    def _shown(self) -> Documents:
         try:
             top = json.loads((self._place.get(zarr_target.key_of("")) or [b""])[0])
             nodes = top["consolidated_metadata"]["metadata"] | {"": top}
@@ -48,7 +71,7 @@ class PlainZarr:
             return {}
 
     def _attrs(self) -> dict[str, Any]:
-        return {path: node["attributes"] for path, node in self.documents().items()}
+        return {path: node["attributes"] for path, node in self._shown().items()}
 
     def _show(self, documents: Documents, pool: Executor) -> None:
         for batch in zarr_target.inner_first(documents):
@@ -71,6 +94,7 @@ class PlainZarr:
                 raise FileExistsError(f"{place}/{path} is not this mirror's; move it away")
         retreat = plan.retreat(first_relabelled(session, plan, place.root, pool), self._attrs)
         book.store(plan.during, finished=False)
+        self._remember([path for path, is_array in plan.during.rubbish.items() if is_array])
         self._show(retreat, pool)
         first = plan.in_the_way()
         later = {path: kind for path, kind in plan.during.rubbish.items() if path not in first}

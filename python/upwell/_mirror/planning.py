@@ -11,7 +11,7 @@ from upwell._catalog import parent_of
 from upwell._files import zarr_target
 from upwell._mirror.ledger import Entry, Ledger, digest_of
 from upwell._mirror.regions import Region, chunks_in, hull, outside, overlap, region_of
-from upwell._mirror.showing import Showing
+from upwell._mirror.showing import Showing, Shown
 
 Documents = dict[str, dict[str, Any]]  # By the path of their array or group.
 
@@ -20,6 +20,10 @@ def _upwards(path: str) -> Iterator[str]:
     while path:
         yield path
         path = parent_of(path)
+
+
+def _digest_of_array(shown: Shown, entry: Entry) -> str:
+    return digest_of([shown.form.digest, entry.shape, entry.sure, entry.chunks])
 
 
 def kept_arrays(showing: Showing, old: Ledger) -> dict[str, Entry]:
@@ -43,13 +47,19 @@ class Plan:
         written: Mapping[int, Sequence[Sequence[_native.Range]]],
         shown_now: Callable[[], Documents],
     ) -> None:
-        self.showing, self.old, self.kept = showing, old, kept_arrays(showing, old)
+        self.showing, self.old = showing, old
+        self.kept = {
+            path: entry
+            for path, entry in kept_arrays(showing, old).items()
+            if old.documents.get(path) == _digest_of_array(showing.arrays[path], entry)
+            or not showing.arrays[path].is_repacked(shown_now().get(path), entry.chunks)
+        }
         self.work: dict[str, list[Region]] = {}  # The cells to look at, by array.
         during, after = {}, {}
         for path, shown in showing.arrays.items():
             nothing: Region = [_native.RangeSet() for _ in shown.shape]
             if not (entry := self.kept.get(path)):
-                chunks = shown.chunks_after(shown_now().get(path) if path in old.arrays else None)
+                chunks = shown.chunks_after(shown_now().get(path))
                 entry = Entry(shown.info.id, shown.form.coding, chunks, [], nothing, nothing)
             sure, used = overlap(entry.sure, shown.region), hull(entry.used, shown.region)
             during[path] = replace(entry, sure=sure, used=used)
@@ -97,15 +107,10 @@ class Plan:
         for path in sorted([*entries, *groups], reverse=True):
             zarr_target.check_unreserved(path)
             if entry := entries.get(path):
-                facts: list[Any] = [
-                    self.showing.arrays[path].form.digest,
-                    entry.shape,
-                    entry.sure,
-                    entry.chunks,
-                ]
+                digest = _digest_of_array(self.showing.arrays[path], entry)
             else:
-                facts = [groups[path], children[path]]
-            digests[path] = children[parent_of(path)][path] = digest_of(facts)
+                digest = digest_of([groups[path], children[path]])
+            digests[path] = children[parent_of(path)][path] = digest
         return digests
 
     def _documents(

@@ -12,6 +12,7 @@ from upwell._blocks import grown
 from upwell._catalog import Contents, parent_of
 from upwell._cells.coding import CODING_KEYS
 from upwell._files import zarr_target
+from upwell._files.packing import PACKING
 from upwell._fills import fill_means_missing
 from upwell._mirror.forms import MARKED, Form
 from upwell._mirror.ledger import Ledger
@@ -28,6 +29,17 @@ MAX_SIZES = 16  # Of the chunks of arrays that replace each other.
 
 def _meaning(document: Mapping[str, Any]) -> list[Any]:
     return [document["data_type"], *map(document["attributes"].get, CODING_KEYS)]
+
+
+def _chunks_of(document: Mapping[str, Any]) -> Any:
+    return document["chunk_grid"]["configuration"]["chunk_shape"]
+
+
+def remembered(document: Mapping[str, Any]) -> dict[str, Any]:
+    """What `chunks_after` needs of an array's document."""
+    attrs = {key: own for key, own in document["attributes"].items() if key in CODING_KEYS}
+    kept = {key: document[key] for key in ("node_type", "data_type", "chunk_grid")}
+    return kept | {"attributes": attrs}
 
 
 @dataclass(frozen=True)
@@ -52,13 +64,20 @@ class Shown:
         most = SHARED_CHUNK_BYTES // (math.prod(chunks) * cell_bytes)
         return [*chunks[:axis], max(1, min(own[axis], most)), *chunks[axis + 1 :]]
 
+    def is_repacked(self, old: Mapping[str, Any] | None, chunks: list[int]) -> bool:
+        """Whether a reader of that document would decode those chunks, and unpack them wrongly."""
+        if not old or old["node_type"] != "array" or _chunks_of(old) != chunks:
+            return False
+        ours, theirs = self.form.document["attributes"], old["attributes"]
+        return any(ours.get(key) != theirs.get(key) for key in PACKING)
+
     def chunks_after(self, old: Mapping[str, Any] | None) -> list[int]:
         """For an array that takes the keys of that one. If a reader of the old one would misread
         its cells, its chunks get another size, so that such a reader fails."""
         chunks, form = [*self.fitting_chunks()], self.form.document
         if not old or old["node_type"] != "array" or self.info.spec.scalar:
             return chunks
-        theirs = old["chunk_grid"]["configuration"]["chunk_shape"]
+        theirs = _chunks_of(old)
         whole = [at for at, n in enumerate(chunks) if n >= self.shape[at] and at not in self.runs]
         axis, is_alike = (whole or range(len(chunks)))[-1], _meaning(old) == _meaning(form)
         sizes = range(chunks[axis], chunks[axis] + MAX_SIZES) if whole or not is_alike else ()
