@@ -51,6 +51,10 @@ One that was paused earlier is fenced. If it stops after that point, the next ex
 A mirror now gives each such object other bytes that read alike, if it has the announced tag. A Blosc frame names its own compressor and shuffle, a zstd frame may have a checksum, and a document may end with spaces. A chunk that a late put would create is stored as fill.
 An update repeats until it has compared those objects between two looks that found the same tags. That costs a few requests for each announced key in each update, and `--recheck` ends it.
 
-**Still open.** A late deletion in S3 makes a mirror's chunk read as fill until the next update. obstore sends no condition with a deletion. A put of fill could take its place where a step is overwritten, but not where steps are dropped or an array is replaced, since the copy would then grow for ever. To refuse as an export does would not help either. The mirror is public already, so the request would spoil it all the same, and no update would then mend it.
+**Fill in place of a deletion.** obstore sends no condition with a deletion. So where a step is overwritten with fill or is withdrawn, a mirror to S3 now puts a chunk of fill, which has a condition and can be pinned. A restart, which withdraws steps and soon writes them again, was the likeliest way to meet a late deletion.
+Such a chunk takes few bytes, and stays until its array goes or `--recheck` deletes it.
 
-**Tests.** `tests/python/test_buckets.py` holds up each request of an update or an export in turn, and `test_overtaken_mirror.py` does so in a directory. `test_bucket_answers.py` lets a put land after the last update. Its `test_a_late_deletion_spoils_no_mirror` is expected to fail.
+**Still open.** The chunks of dropped steps and of deleted or replaced arrays are still deleted, or the copy would grow for ever, and so are those that a recheck finds empty. If such a request lands late, and its key has got cells again, that chunk reads as fill until the next update.
+To refuse as an export does would not help. The mirror is public already, so the request would spoil it all the same, and no update would then mend it.
+
+**Tests.** `tests/python/test_buckets.py` holds up each request of an update or an export in turn, and `test_overtaken_mirror.py` does so in a directory. `test_bucket_answers.py` lets a put land after the last update. Its `test_a_late_deletion_of_a_replaced_array_spoils_no_mirror` is expected to fail.

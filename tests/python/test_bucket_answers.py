@@ -268,14 +268,36 @@ def test_a_late_put_spoils_no_mirror_whose_cells_were_changed_back(
     assert any("/c/" in key for key in s3.objects) == (first == first)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
-def test_a_late_deletion_spoils_no_mirror(store, name, s3, mirror, monkeypatch):
+def changes_a_chunk(method, url, body):
+    return (method == "PUT" and "/c/" in url) or (method == "POST" and b"/c/" in body)
+
+
+@pytest.mark.parametrize("way", ["overwritten", "withdrawn"])
+def test_a_late_emptying_of_a_chunk_spoils_no_mirror(store, name, s3, mirror, monkeypatch, way):
     def rival():
-        array[:] = 1
+        array[1] = 1
+        array.publish(1)
         mirror()
 
-    array = store.create_array(f"{name}/v", 2, "f4")
-    rival()
-    array[:] = np.nan
-    overtaken(s3, monkeypatch, lambda m, url, body: m == "POST" and b"/c/" in body, mirror, rival)
+    array = store.create_array(f"{name}/v", 0, "f4", dims="time", chunks=1)
+    store[name].append({"v": [1, 1]})
+    mirror()
+    if way == "overwritten":
+        array[1] = np.nan
+    else:
+        store[name].unpublish(1)
+    overtaken(s3, monkeypatch, changes_a_chunk, mirror, rival)
+    assert of_copy(store_of(URL))["v"][1].tolist() == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deletion can have no condition")
+def test_a_late_deletion_of_a_replaced_array_spoils_no_mirror(store, name, s3, mirror, monkeypatch):
+    def create():
+        store.create_array(f"{name}/v", 2, "f4")[:] = 1
+
+    create()
+    mirror()
+    store.delete(f"{name}/v")
+    create()
+    overtaken(s3, monkeypatch, changes_a_chunk, mirror, mirror)
     assert of_copy(store_of(URL))["v"][1].tolist() == [1, 1]

@@ -217,14 +217,16 @@ def held_cells(target: Any, box: Box, dtype: np.dtype[Any]) -> NDArray[Any] | No
         return None
 
 
-def put_cells(target: Any, box: Box, cells: NDArray[Any], is_used: bool) -> bool:
+def put_cells(
+    target: Any, box: Box, cells: NDArray[Any], is_used: bool, *, may_delete: bool = True
+) -> bool:
     """Gives false if the box held them already. Unless it `is_used`, it is known to hold fill."""
     is_fill = all_fill(cells, target.fill_value)
     held = held_cells(target, box, cells.dtype) if is_used else None
     if (is_fill and not is_used) or (held is not None and digest_of(held) == digest_of(cells)):
         return False
     # zarr would leave out a chunk that equals the fill, even if its NaNs have other bits.
-    target.with_config({"write_empty_chunks": not is_fill})[box] = cells
+    target.with_config({"write_empty_chunks": not (is_fill and may_delete)})[box] = cells
     return True
 
 

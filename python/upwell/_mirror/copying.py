@@ -2,21 +2,24 @@
 
 from collections.abc import Iterator
 from concurrent.futures import Executor
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
 from zarr.storage import StorePath
 
 from upwell._array import Array
-from upwell._blocks import Box, in_order, shape_of_box
+from upwell._blocks import Box, all_fill, in_order, shape_of_box
 from upwell._files import zarr_target
 from upwell._files.outgoing import Outgoing
 from upwell._mirror.planning import Plan
 from upwell._mirror.regions import chunks_in, indices, overlap, region_of
-from upwell._native import RangeSet
+from upwell._native import RangeSet, kept_steps
 from upwell._session import Session
 from upwell._spec import equal_cells
+
+if TYPE_CHECKING:
+    from upwell._files.bucket import Bucket
 
 
 def working_document(plan: Plan, path: str) -> dict[str, Any]:
@@ -33,6 +36,7 @@ class _ArrayCopy:
         self._used = plan.kept[path].used if path in plan.kept else [RangeSet()]
         self._array = Array(session, session.open_array(self._shown.info))
         self._target = zarr_target.opened(root / path, working_document(plan, path))
+        self._path, self._rechecks = path, plan.rechecks
         self._encode = self._shown.form.encoder(self._spec)
 
     def boxes(self) -> Iterator[Box]:
@@ -55,10 +59,22 @@ class _ArrayCopy:
             )
         return cells
 
-    def copy(self, box: Box) -> bool:
-        """Gives whether the copy had other cells there."""
-        is_used = all(self._used) and all(overlap(self._used, region_of(box)))
-        return zarr_target.put_cells(self._target, box, self._cells(box), is_used)
+    def copy(self, box: Box, bucket: "Bucket | None") -> bool:
+        """Gives whether the copy had other cells there.
+
+        S3 cannot refuse a deletion that an overtaken mirror sends late. So there a chunk is put as
+        fill, unless its steps have been dropped. A recheck deletes such chunks.
+        """
+        region, cells = region_of(box), self._cells(box)
+        is_used = all(self._used) and all(overlap(self._used, region))
+        steps = region[self._shown.info.order_dim] if box else RangeSet(0, 1)
+        may_delete = not bucket or self._rechecks or not steps & kept_steps(self._shown.info)
+        if zarr_target.put_cells(self._target, box, cells, is_used, may_delete=may_delete):
+            return True
+        if bucket and self._rechecks and is_used and all_fill(cells, self._target.fill_value):
+            at = (str(span.start // n) for span, n in zip(box, self._chunks, strict=False))
+            bucket.delete(filter(bucket.has, ["/".join([self._path, "c", *at])]))
+        return False
 
     def relabelled(self) -> Iterator[tuple[tuple[str, str], int]]:
         """Its runs, each with steps that have other labels in the copy. The first is among them."""
@@ -75,10 +91,17 @@ class _ArrayCopy:
                     )
 
 
-def copy_cells(session: Session, plan: Plan, root: StorePath, pool: Executor, window: int) -> int:
-    """Gives the number of chunks that it has put or deleted."""
+def copy_cells(
+    session: Session,
+    plan: Plan,
+    root: StorePath,
+    pool: Executor,
+    window: int,
+    bucket: "Bucket | None" = None,
+) -> int:
+    """Gives the number of chunks that it has put or deleted. `bucket` is that of a plain store."""
     arrays = (_ArrayCopy(session, plan, path, root) for path in plan.work)
-    tasks = ((array, box) for array in arrays for box in array.boxes())
+    tasks = ((array, box, bucket) for array in arrays for box in array.boxes())
     return sum(in_order(pool, _ArrayCopy.copy, tasks, window))
 
 

@@ -80,6 +80,7 @@ class Mirror:
         now: _native.LogPlace,
         doubted: Boxes,
         shown: Callable[[], Documents] = dict,
+        recheck: bool = False,
     ) -> Plan:
         """`now` must have been taken before `root` was listed."""
         if root.lone:
@@ -103,7 +104,7 @@ class Mirror:
         stale = {
             id_: [*written.get(id_, ()), *doubted.get(id_, ())] for id_ in {*written, *doubted}
         }
-        return Plan(showing, old, now, stale, functools.cache(shown))
+        return Plan(showing, old, now, stale, functools.cache(shown), recheck)
 
     @contextlib.contextmanager
     def _claimed(self) -> Iterator[None]:
@@ -174,7 +175,7 @@ class Mirror:
                 self._check_still_readable(root, old)
             if not old.since:
                 note_hidden_coordinates(self._session, root)
-            plan = self._plan(session, root, old, now, doubted, self._target.documents)
+            plan = self._plan(session, root, old, now, doubted, self._target.documents, recheck)
             if not plan.is_empty():
                 self._guard.check_sources(plan.touches)
                 count = self._target.update(session, plan, self._book, pool, 2 * self._workers)

@@ -9,6 +9,7 @@ from typing import Any
 
 from upwell._files import zarr_target
 from upwell._mirror.copying import copy_cells, first_relabelled
+from upwell._mirror.directory import Directory
 from upwell._mirror.ledger import FOLDER, Book, Ledger, Place
 from upwell._mirror.planning import Documents, Plan
 from upwell._mirror.regions import hull, overlap, region_of
@@ -101,7 +102,8 @@ class PlainZarr:
         if first:
             self._remove(first, pool)
             book.store(replace(plan.during, rubbish=later), finished=False)
-        count = copy_cells(session, plan, place.root, pool, window)
+        bucket = None if isinstance(place, Directory) else place
+        count = copy_cells(session, plan, place.root, pool, window, bucket)
         place.settle()
         self._show({path: plan.documents[path] for path in plan.changed}, pool)
         if later:

@@ -46,8 +46,9 @@ class Plan:
         now: _native.LogPlace,
         written: Mapping[int, Sequence[Sequence[_native.Range]]],
         shown_now: Callable[[], Documents],
+        rechecks: bool,
     ) -> None:
-        self.showing, self.old = showing, old
+        self.showing, self.old, self.rechecks = showing, old, rechecks
         self.kept = {
             path: entry
             for path, entry in kept_arrays(showing, old).items()
