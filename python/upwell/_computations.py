@@ -17,7 +17,7 @@ from dask._task_spec import Alias, Task, convert_legacy_graph, cull
 from distributed import Client, futures_of
 from distributed.shuffle._core import P2PBarrierTask
 
-from upwell._dask_graphs import PERSISTED_PREFIX, SCATTERED, HandleSearch, holds_handle
+from upwell._dask_graphs import PERSISTED_PREFIX, RESULTS, SCATTERED, HandleSearch, holds_handle
 from upwell._persisting import persist_apart
 
 
@@ -121,8 +121,10 @@ def _keeping_apart(usual: Callable[..., Any]) -> Any:
         # What is persisted stays in graphs, and `_persisting` has given it the names that it needs.
         persists = any(map(_is_persisted, keys))
         names = {key: key if persists else _salted(key, salt) for key in keys}
-        apart = _Apart(expr, names, salt, {key for key in [*SCATTERED] if key in client.futures})
+        held = {key for key in [*SCATTERED, *RESULTS.copy()] if key in client.futures}
+        apart = _Apart(expr, names, salt, held)
         futures = usual(client, apart, [*names.values()], *args, **options)
+        RESULTS.update({} if persists else futures)
         return {key: futures[new] for key, new in names.items()}
 
     return submit
@@ -156,9 +158,11 @@ def _impure(usual: Callable[..., Any]) -> Any:
 
     @functools.wraps(usual)
     def call(client: Client, /, *args: Any, **options: Any) -> Any:
-        if "pure" not in options and holds_handle((args, options)):
-            options["pure"] = False
-        return usual(client, *args, **options)
+        if not holds_handle((args, options)):
+            return usual(client, *args, **options)
+        futures = usual(client, *args, **{"pure": False} | options)
+        RESULTS.update({future.key: future for future in futures_of(futures)})
+        return futures
 
     return call
 

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import threading
+import types
 from functools import partial
 
 import dask
@@ -15,6 +16,7 @@ import xarray as xr
 from loading import count_foreseen
 
 import upwell
+from upwell._dask_graphs import holds_handle
 
 
 @pytest.fixture
@@ -134,27 +136,89 @@ def test_a_scattered_handle_is_read_afresh(field, client, opening):
     assert client.gather(start()) == [48] * 4
 
 
+def connecting_tasks(client, field):
+    """Each gives a function and its arguments, none of which is a handle."""
+    where = field._session.endpoint.address, field.name
+    connect = upwell.connect
+
+    def importing(address, name):
+        import upwell as package
+
+        return package.connect(address)[name][:].sum()
+
+    def opening(address, name):
+        return upwell.connect(address)[name]
+
+    return {
+        "connects": lambda: (lambda *where: opening(*where)[:].sum(), *where),
+        "has the call": lambda: (lambda address, name: connect(address)[name][:].sum(), *where),
+        "imports": lambda: (importing, *where),
+        "opens a URL": lambda: (
+            lambda url: xr.load_dataarray(url).sum().item(),
+            "upwell://{}/{}".format(*where),
+        ),
+        "follows a task": lambda: (lambda array: array[:].sum(), client.submit(opening, *where)),
+        "follows a computation": lambda: (
+            lambda array: array[:].sum(),
+            client.compute(dask.delayed(opening)(*where)),
+        ),
+    }
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        "connects",
+        "has the call",
+        "imports",
+        "opens a URL",
+        "follows a task",
+        "follows a computation",
+    ],
+)
+def test_a_handle_that_a_task_has_made_is_read_afresh(field, client, way):
+    total, *arguments = connecting_tasks(client, field)[way]()
+    lazy = dask.delayed(total)(*arguments)
+
+    def start():
+        return [client.submit(total, *arguments), client.compute(lazy)]
+
+    earlier = start()
+    assert client.gather(earlier) == [16] * 2
+    field[:] = 3
+    assert client.gather(start()) == [48] * 2
+
+
+def test_a_handle_in_a_module_of_the_users_is_seen(field, client, monkeypatch, tmp_path):
+    module = types.ModuleType("own_settings")
+    module.__file__ = str(tmp_path / "own_settings.py")
+    module.Inputs = type("Inputs", (), {"field": field, "__module__": module.__name__})
+    module.count = 3
+    monkeypatch.setitem(sys.modules, module.__name__, module)
+    for text, holds in {"own.Inputs.field[:]": True, "own.count": False}.items():
+        assert holds_handle(eval(f"lambda: {text}", {"own": module})) == holds
+
+
+def test_work_that_uses_no_cluster_is_still_shared(field, client):
+    calls = [client.submit(lambda text: np.size(text), "upwell") for _ in range(2)]
+    assert calls[0].key == calls[1].key
+
+
 class OldCellsError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=OldCellsError, reason="see the README's known issues")
-@pytest.mark.parametrize("opens", ["the same task", "an earlier task"])
-def test_a_handle_that_a_task_has_made_is_read_afresh(store, field, client, opens):
-    def connect(address, name):
-        return upwell.connect(address)[name]
+@pytest.mark.xfail(strict=True, raises=OldCellsError, reason="nothing in the call names a cluster")
+def test_a_url_that_a_task_reads_from_a_file_is_read_afresh(store, field, client, tmp_path):
+    def total(path):
+        return xr.load_dataarray(path.read_text()).sum().item()
 
-    def total(*where):
-        return (connect(*where) if opens == "the same task" else where[0])[:].sum()
-
-    where = [store.address, field.name]
-    if opens == "an earlier task":
-        where = [client.submit(connect, *where)]
-    earlier = client.submit(total, *where)
+    (path := tmp_path / "url").write_text(store.url(field.name))
+    earlier = client.submit(total, path)
     assert earlier.result() == 16
     field[:] = 3
-    assert client.submit(total, *where, pure=False).result() == 48
-    if client.submit(total, *where).result() == earlier.result():
+    assert client.submit(total, path, pure=False).result() == 48
+    if client.submit(total, path).result() == earlier.result():
         raise OldCellsError
 
 
