@@ -45,7 +45,7 @@ It then compares all chunks, checks again, and only then puts the metadata. Othe
 
 **A netCDF file** was uploaded without a condition, so the whole file of an overtaken export could replace its successor's. One of up to 5 MiB is now a conditional put. S3 also takes a condition on the completion of an upload in parts,
 but obstore 0.12 cannot send one, and a single put of a large file would have to fit its time limit and 5 GiB. Such an upload changes nothing before its last part, so the export checks its claim and announces it just then.
-One that was paused earlier is fenced. If it stops after that point, the next export refuses until a person has deleted the list, as for a store. It also refuses if it has just put the very bytes on which a late put's condition rests.
+One that was paused earlier is fenced. If it stops after that point, the next export refuses until a person has deleted the list, as for a store. If it has just put the very bytes on which a late put's condition rests, it puts them again with a zero at the end, which readers ignore. It used to refuse then too.
 
 **Pinning.** We had rejected spoiling a put's condition, since every later put would need unique bytes. That was wrong: puts are announced with their conditions, so only those few objects matter, and only while their list stands.
 A mirror now gives each such object other bytes that read alike, if it has the announced tag. A Blosc frame names its own compressor and shuffle, a zstd frame may have a checksum, and a document may end with spaces. A chunk that a late put would create is stored as fill.

@@ -10,6 +10,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
+import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
@@ -266,7 +267,7 @@ def amid_an_upload(patch, rival, *, at_its_end):
 
 @pytest.mark.parametrize(
     ("cells", "at_its_end", "is_changed_back", "is_refused"),
-    [(2, True, False, False), (2, True, True, True), (2**21, False, False, False),
+    [(2, True, False, False), (2, True, True, False), (2**21, False, False, False),
      (2**21, True, False, True)],
 )  # fmt: skip
 def test_an_overtaken_exports_late_upload_replaces_no_newer_file(
@@ -295,6 +296,8 @@ def test_an_overtaken_exports_late_upload_replaces_no_newer_file(
         Bucket(re.search(r"delete (\S+)", refusal)[1]).delete([""])
         files.append(export(3))
     assert Bucket(target).get("")[0] == files[-1] != files[0]
+    with netCDF4.Dataset(name, memory=files[-1]) as file:
+        np.testing.assert_array_equal(file["a"][:], array[:])
 
 
 def test_a_large_file_fits_the_parts_of_one_upload(bucket, tmp_path):

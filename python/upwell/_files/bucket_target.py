@@ -107,8 +107,11 @@ def write_netcdf(
     with tempfile.TemporaryDirectory(prefix="upwell-") as work:
         yield from netcdf_target.write(Path(work), root, arrays, pool, window)
         check()
-        tag = target.upload("", Path(work, "data"))
-    _check_harmless(target, lists, earlier, lambda write: write[1] == tag)  # The same bytes.
+        conditions = {tag for writes in earlier.unended.values() for _, tag in writes}
+        while target.upload("", file := Path(work, "data")) in conditions:
+            # A late put rests on these very bytes. Readers ignore any past the file's own end.
+            with file.open("ab") as longer:
+                longer.write(b"\0")
     earlier.forget()
 
 
