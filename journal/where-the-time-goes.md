@@ -121,7 +121,4 @@ No healthy node was put in quarantine. At four times the pace the jobs' own mach
 - **Each read makes four requests to nodes,** one for each owner. On a network where packets are dear, that and the bytes set the capacity.
 - **The committer handles 5,100 packets a second,** five times the median node's. It will be the next machine to fill.
 
-## The real step
-
-The fourth question for separate machines: do 3,000 ranks write Brinewater's real step of 23 GB to 64 nodes with three copies within twice the time of bare TCP, beside 1,500 jobs, and what do they wait for?
-One machine cannot say. Its copy of the case stalls packets on purpose, while real hosts take cores away, and the step of 0.7.0 was five times slower than bare TCP only there.
+[The real step of 23 GB](real-step-0.8.0.md) has an entry of its own.
