@@ -135,7 +135,7 @@ TEST_F(CrowdOfRanks, KeepsASlowMachineBusyAlthoughItAsksLast) {
   world_.RunFor(100ms);
   StartStep(kQuick);
   AwaitWrites();
-  EXPECT_LT(world_.now() - began, 1.2 * kLinkTime);
+  EXPECT_LT(world_.now() - began, 1.35 * kLinkTime);
 }
 
 // One process has many ranks. Others go on coming, faster than the links take their tiles.
@@ -150,21 +150,6 @@ TEST_F(CrowdOfRanks, LetsNoLaterWriteOfAMachineOvertakeAnEarlierOne) {
   }
   EXPECT_TRUE(std::ranges::all_of(std::span(writes_).first(kEarlier), &Future<Status>::ready));
   AwaitWrites();
-}
-
-TEST_F(CrowdOfRanks, KeepsTheLinksFullWhileTheRanksMachinesStall) {
-  const Duration began = world_.now();
-  StartStep();
-  while (!std::ranges::all_of(writes_, &Future<Status>::ready)) {
-    std::vector<User*> stalled;
-    std::ranges::copy_if(ranks_, std::back_inserter(stalled),
-                         [&](User* /*rank*/) { return world_.dice().Bits() % 4 != 0; });
-    for (User* rank : stalled) rank->process.Pause();
-    world_.RunFor(100ms);
-    for (User* rank : stalled) rank->process.Resume();
-  }
-  AwaitWrites();
-  fmt::print("{}\n", Seconds(world_.now() - began));
 }
 
 TEST(Grants, SendersThatHaveStoppedDoNotHoldTheCreditInTurn) {

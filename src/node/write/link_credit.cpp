@@ -1,40 +1,32 @@
 #include "node/write/link_credit.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <numeric>
 
 namespace upwell {
 namespace {
 
-double Trial(const char* name, double usual) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atof(text) : usual;
-}
-const auto kFloor = static_cast<std::int64_t>(Trial("TRIAL_FLOOR_MIB", 4) * kMiB);
-
-const auto kMostCreditBytes = static_cast<std::int64_t>(Trial("TRIAL_MOST_MIB", 64) * kMiB);
-const Duration kToleratedQueue = static_cast<int>(Trial("TRIAL_QUEUE_MS", 10)) * 1ms;
-const double kToleratedJitter = Trial("TRIAL_JITTER", 0.5);
-const auto kHeadsCompared = static_cast<std::size_t>(Trial("TRIAL_HEADS", 8));
+constexpr std::int64_t kMostCreditBytes = 64 * kMiB;
+// The link may keep a queue of this length, or of this part of what heads vary by in any case.
+constexpr Duration kToleratedQueue = 10ms;
+constexpr double kToleratedJitter = 0.5;
+constexpr std::size_t kHeadsCompared = 8;
 // A link with small buffers drops packets before it shows a queue. Once it is full, messages slow
 // down in step with the credit.
-const double kToleratedSlowing = Trial("TRIAL_SLOWING", 3);
+constexpr double kToleratedSlowing = 3;
 constexpr double kMessagesInMean = 16;
 
 }  // namespace
 
 LinkCredit::LinkCredit(std::int64_t memory_bytes)
-    : most_bytes_(std::clamp(memory_bytes, kLeastBytes, kMostCreditBytes)) {
-  Reset();
-}
+    : most_bytes_(std::clamp(memory_bytes, kLeastBytes, kMostCreditBytes)) {}
 
 std::int64_t LinkCredit::ChargeFor(std::int64_t message_bytes) {
   return std::clamp<std::int64_t>(message_bytes, 1, kLeastBytes / 2);
 }
 
 void LinkCredit::Reset() {
-  bytes_ = kFloor;
+  bytes_ = kLeastBytes;
   round_trip_ = Duration::max();
   heads_.clear();
   mean_s_ = mean_bytes_ = 0;
@@ -57,15 +49,15 @@ void LinkCredit::Note(const Arrival& arrival) {
   mean_s_ += (Seconds(arrival.took) - mean_s_) / kMessagesInMean;
   mean_bytes_ += (size - mean_bytes_) / kMessagesInMean;
   const double s_per_byte = mean_s_ / mean_bytes_;
-  best_s_per_byte_ = bytes_ == kFloor ? s_per_byte : std::min(best_s_per_byte_, s_per_byte);
+  best_s_per_byte_ = bytes_ == kLeastBytes ? s_per_byte : std::min(best_s_per_byte_, s_per_byte);
 
   const std::int64_t step = ChargeFor(arrival.message_bytes) / 2;
   const bool is_slowed = arrival.took - round_trip_ > kToleratedQueue &&
                          s_per_byte > kToleratedSlowing * best_s_per_byte_;
   if (is_slowed || LinkHasQueue()) {
-    bytes_ = std::max(bytes_ - step, kFloor);
+    bytes_ = std::max(bytes_ - step, kLeastBytes);
   } else if (arrival.others_wait) {
-    bytes_ = std::min(bytes_ + step, std::max(most_bytes_, kFloor));
+    bytes_ = std::min(bytes_ + step, most_bytes_);
   }
 }
 

@@ -1,0 +1,72 @@
+// How much credit a node gives, on a model of a link whose senders always have more.
+#include "node/write/link_credit.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace upwell {
+namespace {
+
+struct ModelLink {
+  double bytes_per_s = 1e9;
+  double stream_bytes_per_s = 1e9;
+  std::int64_t message_bytes = kMiB;
+  bool has_buffers = true;  // Or else it drops what it cannot carry, and shows no queue.
+  int slow_senders_in_four = 0;
+
+  // Gives the least and the most messages under way, once the credit has settled.
+  std::pair<std::int64_t, std::int64_t> Run() {
+    std::pair<std::int64_t, std::int64_t> range(INT64_MAX, 0);
+    for (int i = 0; i < 2000; ++i) {
+      const std::int64_t streams = credit.bytes() / LinkCredit::ChargeFor(message_bytes);
+      const double share = bytes_per_s / static_cast<double>(streams);
+      const auto time_at = [&](double rate) {
+        return Duration(static_cast<std::int64_t>(1e9 * static_cast<double>(message_bytes) / rate));
+      };
+      const Duration alone = time_at(stream_bytes_per_s);
+      const Duration sending = std::max(alone, time_at(share));
+      const Duration start = i % 4 >= 4 - slow_senders_in_four ? 50ms : 1ms;
+      credit.Note({.message_bytes = message_bytes,
+                   .head_took = start + (has_buffers && i > 0 ? sending - alone : Duration()),
+                   .took = start + sending,
+                   .others_wait = true});
+      if (i >= 1000) range = {std::min(range.first, streams), std::max(range.second, streams)};
+    }
+    return range;
+  }
+
+  LinkCredit credit{kGiB};
+};
+
+TEST(LinkCredit, LetsInEnoughSlowStreamsOfLargeMessagesToFillTheLink) {
+  const auto [least, most] =
+      ModelLink{.stream_bytes_per_s = 60e6, .message_bytes = 17 * kMiB}.Run();
+  EXPECT_GE(least, 16);
+  EXPECT_LE(most, 20);
+}
+
+TEST(LinkCredit, KeepsTheQueueOfAFullLinkShort) {
+  EXPECT_LE((ModelLink{.bytes_per_s = 500e6}.Run().second), 12);  // 25 ms.
+  EXPECT_EQ((ModelLink{.bytes_per_s = 100e6}.Run().second), 4);
+}
+
+TEST(LinkCredit, StopsGrowingOnAFullLinkThatShowsNoQueue) {
+  EXPECT_LE((ModelLink{.bytes_per_s = 100e6, .has_buffers = false}.Run().second), 16);
+}
+
+TEST(LinkCredit, IsNotHeldDownBySendersThatAreSlowToStart) {
+  EXPECT_GE((ModelLink{.stream_bytes_per_s = 50e6, .slow_senders_in_four = 3}.Run().first), 20);
+}
+
+TEST(LinkCredit, FollowsALinkThatSlowsAndRecovers) {
+  ModelLink link{.stream_bytes_per_s = 50e6};
+  EXPECT_GE(link.Run().first, 20);
+  link.bytes_per_s = 50e6;
+  EXPECT_EQ(link.Run().second, 4);
+  link.bytes_per_s = 1e9;
+  EXPECT_GE(link.Run().first, 20);
+}
+
+}  // namespace
+}  // namespace upwell
