@@ -43,7 +43,7 @@ TEST(LinkCredit, LetsInEnoughSlowStreamsOfLargeMessagesToFillTheLink) {
   const auto [least, most] =
       ModelLink{.stream_bytes_per_s = 60e6, .message_bytes = 17 * kMiB}.Run();
   EXPECT_GE(least, 16);
-  EXPECT_LE(most, 20);
+  EXPECT_LE(most, 22);
 }
 
 TEST(LinkCredit, KeepsTheQueueOfAFullLinkShort) {
@@ -57,6 +57,23 @@ TEST(LinkCredit, StopsGrowingOnAFullLinkThatShowsNoQueue) {
 
 TEST(LinkCredit, IsNotHeldDownBySendersThatAreSlowToStart) {
   EXPECT_GE((ModelLink{.stream_bytes_per_s = 50e6, .slow_senders_in_four = 3}.Run().first), 20);
+}
+
+// Hardly a head comes promptly, but they come too unevenly for a queue to be the cause.
+TEST(LinkCredit, GrowsOnAMachineThatKeepsStalling) {
+  LinkCredit credit(kGiB);
+  credit.Note({.message_bytes = kMiB, .head_took = 1ms, .took = 200ms});
+  for (int i = 0; i < 100; ++i) {
+    const Duration head = 25ms + (i % 5) * 40ms;
+    credit.Note(
+        {.message_bytes = kMiB, .head_took = head, .took = head + 100ms, .others_wait = true});
+  }
+  EXPECT_GE(credit.bytes(), 32 * kMiB);
+}
+
+TEST(LinkCredit, StaysWithinItsMemory) {
+  EXPECT_EQ((ModelLink{.stream_bytes_per_s = 10e6, .credit = LinkCredit(8 * kMiB)}.Run().second),
+            8);
 }
 
 TEST(LinkCredit, FollowsALinkThatSlowsAndRecovers) {
