@@ -23,7 +23,13 @@
 
 **Cost.** A program that resizes such an array must append, or name a marker. Its ranks must rerun a step in one commit. A later packing reads the array once on the nodes, and is refused if a written cell is zero, until it comes with a marker of either kind.
 
-**Left.** Cells that an earlier release left unwritten are the same bytes as counts of zero. Such an array that is late also grows with its run, since a late variable never holds a model up, and a rerun that gives a step another time empties it.
-`fill_value=0` still says that zero is a value, for an array that is made at its full size. C++'s bare `edit::Resize` is not checked, since appends use it too.
+**Gaps that nobody can refuse.** A late variable grows with its run, since it never holds a model up, and a rerun that gives a step another time empties it. To refuse such a variable when it is made would refuse every finished dataset that gains one.
+So readers now go by the log's marks: `UnmarkedGaps` are the unwritten steps of a late or restarted array that it has not published. Those and its outdated steps read as NaN in xarray, which then gets the counts as floats, and in mirrors and views.
+An export and the server refuse them. The log refuses a write of only a part of a step that a restart has emptied.
 
-**Tests.** Four in `tests/python/test_gaps_in_integers.py`. `test_unwritten_cells_of_a_late_packing_without_a_marker_are_missing` is expected to fail.
+Our first rule took every unwritten step for a gap. But an import leaves out blocks that hold only the fill, so a dry day's zeros would have vanished.
+
+**Left.** Cells that an earlier release left unwritten in a step that it wrote or published are the same bytes as counts of zero. So are those that a program leaves out of a late variable's step: the log marks only whole steps, and to demand one commit would refuse ranks that write tiles.
+`fill_value=0` says that zero is a value. C++'s bare `edit::Resize` is not checked, since appends use it too.
+
+**Tests.** In `tests/python/test_gaps_in_integers.py`. `test_the_rest_of_a_late_packings_partly_written_step_is_missing` is expected to fail.

@@ -36,6 +36,7 @@ void BindInfo(nb::module_& module) {
   module.def("complete_spec", [](const ArraySpec& spec) { return Check(CompleteSpec(spec)); });
   module.def("check_may_be_unwritten",
              [](const ArraySpec& spec) { Check(CheckMayBeUnwritten(spec)); });
+  module.def("unpacks_its_fill", UnpacksItsFill);
   module.def("round_in_place",
              [](const ArraySpec& spec, nb::handle cells) { Rounding(spec).Apply(BytesOf(cells)); });
 

@@ -76,6 +76,7 @@ void BindSteps(nb::module_& module) {
   module.def("written_steps", WrittenSteps);
   module.def("standing_steps", StandingSteps);
   module.def("undone_steps", UndoneSteps);
+  module.def("unmarked_gaps", UnmarkedGaps);
   module.def("stale_steps", StaleSteps);
   module.def("withheld_steps", WithheldSteps);
   module.def("names_time",

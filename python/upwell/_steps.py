@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from upwell import _native
 from upwell._fills import fill_of
 from upwell._native import RangeSet
+from upwell.errors import InvalidArgument
 
 
 def checked_step(step: int) -> int:
@@ -100,5 +101,11 @@ def blank(
     """Puts fill in those steps. `taken` are the cells' indices along each dimension."""
     for dim, own in steps.items():
         axis = spec.dims.index(dim)
-        np.moveaxis(cells, axis, 0)[np.isin(taken[axis], [*own])] = fill_of(spec)
+        are_blank = np.isin(taken[axis], [*own])
+        if are_blank.any() and _native.unpacks_its_fill(spec):
+            raise InvalidArgument(
+                f"{spec.name!r} is packed with no marker, so the steps that it lacks would read as "
+                "values; write them first, select others, or read it with xarray"
+            )
+        np.moveaxis(cells, axis, 0)[are_blank] = fill_of(spec)
     return cells

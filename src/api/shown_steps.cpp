@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "grid/attribute_text.h"
 #include "grid/labels.h"
+#include "grid/packed_fill.h"
 #include "grid/step_signs.h"
 #include "log/datasets/cover.h"
 #include "log/state/catalog_rules.h"
@@ -207,11 +208,11 @@ Result<std::map<std::string, ShownRuns>> ShownRunsOf(const Listing& listing, Sho
 
 std::vector<RangeSet> ShownSteps(const ArrayInfo& array, const ShownRuns& runs) {
   const ArraySpec& spec = array.spec;
+  const std::map<std::string, RangeSet> stale = StaleSteps(array);
   std::vector<RangeSet> axes;
   for (std::size_t axis = 0; axis < spec.shape.size(); ++axis) {
     RangeSet& steps = axes.emplace_back(0, spec.shape[axis]);
-    if (const auto stale = array.outdated.find(spec.dims[axis]); stale != array.outdated.end())
-      steps = steps - RangeSet::Of(stale->second);
+    if (stale.contains(spec.dims[axis])) steps = steps - stale.at(spec.dims[axis]);
     const auto found = runs.find(spec.dims[axis]);
     if (spec.scalar || found == runs.end()) continue;
     const ShownRun& run = found->second;
@@ -237,9 +238,20 @@ RangeSet UndoneSteps(const ArrayInfo& array) {
   return RangeSet::Of(array.withdrawn) - RangeSet::Of(array.rewritten);
 }
 
+RangeSet UnmarkedGaps(const ArrayInfo& array) {
+  if (array.unwritten.empty() || (!array.late && array.withdrawals.empty()) || array.source ||
+      !UnpacksItsFill(array.spec)) {
+    return {};
+  }
+  const RangeSet since(array.late ? 0 : array.withdrawals.begin()->first, CountOfSteps(array));
+  return (RangeSet::Of(array.unwritten) & since & KeptSteps(array)) - RangeSet::Of(array.published);
+}
+
 std::map<std::string, RangeSet> StaleSteps(const ArrayInfo& array) {
   std::map<std::string, RangeSet> stale;
   for (const auto& [dim, steps] : array.outdated) stale[dim] = RangeSet::Of(steps);
+  if (const RangeSet gaps = UnmarkedGaps(array); !gaps.empty())
+    stale[array.spec.order] = stale[array.spec.order] | gaps;
   return stale;
 }
 

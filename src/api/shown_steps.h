@@ -50,7 +50,10 @@ RangeSet WrittenSteps(const ArrayInfo& array);
 RangeSet StandingSteps(const ArrayInfo& array);
 // The steps that it has withdrawn and not written again.
 RangeSet UndoneSteps(const ArrayInfo& array);
-// As `ArrayInfo::outdated`.
+// Of a packed array with no marker, the steps that a run's growth or a restart has left without
+// cells. Their fill would be unpacked to a value. A step that it has published may hold that value.
+RangeSet UnmarkedGaps(const ArrayInfo& array);
+// By dimension, the steps that read as missing: those, and `ArrayInfo::outdated`.
 std::map<std::string, RangeSet> StaleSteps(const ArrayInfo& array);
 // The steps after its own last published one. The public gets none of them, whatever its run shows.
 RangeSet WithheldSteps(const ArrayInfo& array);

@@ -154,11 +154,88 @@ def test_gaps_round_no_large_integer(store, name, tmp_path):
         upwell.import_files(files, store, name)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
-def test_unwritten_cells_of_a_late_packing_without_a_marker_are_missing(store, name):
+def with_late_packing(store, name, dtype="i2", **attrs):
+    run = store.create_group(name)
+    run.create_array("sst", 0, "f4", dims="time")
+    run.append({"sst": [1, 1]})
+    late = run.create_array("late", 2, dtype, dims="time", fill_value=0, attrs=PACKING | attrs)
+    late[:] = 0, -2
+    run.append({"sst": 1})
+    return run
+
+
+@pytest.mark.parametrize("published", [False, True])
+@pytest.mark.parametrize(("attrs", "second"), [({}, 272), ({"_Unsigned": "true"}, 400)])
+def test_steps_that_a_late_packing_without_a_marker_lacks_are_missing(
+    store, name, published, attrs, second
+):
+    run = with_late_packing(store, name, "i1", **attrs)
+    data = xr.open_dataset(run, published=published, cache=False)
+    np.testing.assert_equal(data.late.values, [273, second, np.nan])
+    assert data.late.upwell.mean() == (273 + second) / 2
+    run["late"][2] = 0
+    assert data.late[2] == xr.open_dataset(run).late[2] == 273
+
+
+def test_an_outdated_step_of_a_late_packing_without_a_marker_is_missing(store, name):
+    run = with_late_packing(store, name)
+    run.unpublish(1)
+    run.append({"sst": 2})
+    np.testing.assert_equal(xr.open_dataset(run, published=True).late.values, [273, np.nan])
+
+
+def test_a_late_packings_step_that_got_another_time_is_written_whole(store, name, tmp_path):
+    run = upwell.import_files(day_file(tmp_path, 0, "i2", [2, 2]), store, name)
+    late = run.create_array("late", (1, 2), "i2", dims=("time", "x"), fill_value=0, attrs=PACKING)
+    late[0] = 2
+    run.unpublish(0)
+    run.append({"time": -1, "count": [4, 4]})
+    assert xr.open_dataset(run).late.isnull().all()
+    with pytest.raises(ValueError, match="packed with no marker"):
+        late[0, 0] = 4
+    late[0] = 4, 0
+    assert xr.open_dataset(run).late.values.tolist() == [[275, 273]]
+
+
+def test_no_copy_or_statistic_takes_a_late_packings_gaps_for_values(store, name, tmp_path):
+    run = with_late_packing(store, name)
+    upwell.mirror_files(run, tmp_path / "mirror")
+    np.testing.assert_equal(xr.open_zarr(tmp_path / "mirror").late.values, [273, 272, np.nan])
+    with pytest.raises(ValueError, match="packed with no marker"):
+        upwell.export_files(run, tmp_path / "out.nc")
+    run["late"].publish(2)  # So its zero is meant.
+    assert run["late"].reduce("min") == 272
+    assert xr.open_dataset(run).late.values.tolist() == [273, 272, 273]
+
+
+def test_a_step_that_a_rerun_gives_another_time_is_missing_until_it_is_whole(store, name, tmp_path):
+    run = upwell.import_files(day_file(tmp_path, 0, "i2", [2, 2], **PACKING), store, name)
+    run.unpublish(0)
+    with pytest.MonkeyPatch.context() as patch:  # C++ has no such check.
+        patch.setattr(upwell._native, "check_may_be_unwritten", lambda spec: None)
+        run.resize(time={"time": [-1]})
+    assert xr.open_dataset(run, published=False)["count"].isnull().values.tolist() == [[True] * 2]
+    with pytest.raises(ValueError, match="packed with no marker"):
+        run["count"][0, 0] = 4
+    run["count"][0] = 4, 0
+    run.publish(0)
+    assert xr.open_dataset(run)["count"].values.tolist() == [[275, 273]]
+
+
+def test_an_imported_step_of_zeros_is_no_gap(store, name, tmp_path):
+    files = [day_file(tmp_path, day, "i2", [2 * day] * 2, **PACKING) for day in range(2)]
+    run = upwell.import_files(files, store, name, chunks={"time": 1})
+    run.unpublish(0)
+    run.publish(0)
+    assert xr.open_dataset(run, published=False)["count"][:, 0].values.tolist() == [273, 274]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log marks only whole steps")
+def test_the_rest_of_a_late_packings_partly_written_step_is_missing(store, name):
     run = store.create_group(name)
     run.create_array("sst", 0, "f4", dims="time")
     run.append({"sst": 1})
-    run.create_array("late", 1, "i2", dims="time", fill_value=0, attrs=PACKING)[0] = 2
-    run.append({"sst": 1})
-    assert np.isnan(xr.open_dataset(run, published=False).late[1].item())
+    run.create_array("late", (1, 2), "i2", dims=("time", "x"), fill_value=0, attrs=PACKING)[
+        0, 0
+    ] = 2
+    assert np.isnan(xr.open_dataset(run).late[0, 1].item())

@@ -34,7 +34,7 @@ from upwell._spec import dims_of, shape_of
 from upwell._views.clocks import EXACT_ENCODING, EXACT_NOTE, ROUGH_ENCODING, ROUGH_NOTE, Clock
 from upwell._views.parts import declares_members
 from upwell._xarray import accessor, foresight, hooks, viewing
-from upwell._xarray.cells import BlankedCells, KeptLabels, LazyCells, kept_labels
+from upwell._xarray.cells import BlankedCells, FloatCounts, KeptLabels, LazyCells, kept_labels
 from upwell._xarray.dates import as_dates
 from upwell._xarray.lining_up import lined_up, selection_of
 from upwell._xarray.opened_labels import OpenedLabels
@@ -144,9 +144,13 @@ def _decode(
         dtype = np.dtype(object) if _attributes.note(spec.attributes, "text") else array.dtype
         cells: LazyCells = _Cells(array, shape_of(spec), dtype, None, labels.root)
         kept = labels.cells.get(info.id)
+        is_stale = any(dim in steps for dim in _native.stale_steps(info))
         if dims == [name] and info.dropped:
             cells = KeptLabels(array, kept_labels(array, info, dtype, kept))
-        elif any(dim in steps for dim in _native.stale_steps(info)):
+        elif _native.unmarked_gaps(info) or (is_stale and _native.unpacks_its_fill(spec)):
+            cells = FloatCounts(cells, info, attrs[name], hides_outdated=is_stale)
+            attrs[name] = cells.attrs
+        elif is_stale:
             cells = BlankedCells(cells, info)
         elif dims == [name] and kept is not None:
             cells = KeptLabels(array, np.asarray(kept, dtype))

@@ -18,6 +18,8 @@ from xarray.core import indexing
 from upwell import _native, _reading
 from upwell._array import Array
 from upwell._casting import cast_exactly
+from upwell._cells import ranges
+from upwell._files.packing import unpacked
 from upwell._fills import fill_means_missing
 from upwell._guarding import MAX_LIVE_READS, Guard, one_version, tick
 from upwell._indexing import Plan, Planner, plan_numpy, plan_outer, plan_points
@@ -296,13 +298,44 @@ class BlankedCells(LazyCells):
 
     def __init__(self, cells: LazyCells, info: _native.ArrayInfo) -> None:
         super().__init__(cells.handle, cells.shape, cells.dtype, cells.guard, cells.root)
-        stale, dims = _native.stale_steps(info), info.spec.dims
+        self._blank = self._mask(_native.stale_steps(info), info.spec.dims)
+
+    def _mask(self, stale: dict[str, _native.RangeSet], dims: list[str]) -> NDArray[np.bool_]:
         lengths = [n if dim in stale else 1 for dim, n in zip(dims, self.shape, strict=True)]
-        self._blank = np.zeros(lengths, bool)
+        blank = np.zeros(lengths, bool)
         for dim, steps in stale.items():
-            np.moveaxis(self._blank, dims.index(dim), 0)[[*steps]] = True
+            along = np.moveaxis(blank, dims.index(dim), 0)
+            along[[step for step in steps if step < len(along)]] = True
+        return blank
+
+    def _at(self, blank: NDArray[np.bool_], key: Key) -> Any:
+        everywhere = indexing.NumpyIndexingAdapter(np.broadcast_to(blank, self.shape))
+        return indexing.apply_indexer(everywhere, key)
 
     def __getitem__(self, key: Key) -> NDArray[Any]:
-        everywhere = indexing.NumpyIndexingAdapter(np.broadcast_to(self._blank, self.shape))
         fill = np.asarray(self.handle.fill_value, self.dtype)
-        return np.where(indexing.apply_indexer(everywhere, key), fill, super().__getitem__(key))
+        return np.where(self._at(self._blank, key), fill, super().__getitem__(key))
+
+
+class FloatCounts(BlankedCells):
+    """A packed variable that lacks steps, and has no count to spare for them. They read as NaN."""
+
+    def __init__(
+        self, cells: LazyCells, info: _native.ArrayInfo, attrs: dict[str, Any], hides_outdated: bool
+    ) -> None:
+        super().__init__(cells, info)
+        self._hides_outdated = hides_outdated
+        self._sign = {key: attrs[key] for key in attrs.keys() & {"_Unsigned"}}
+        self.dtype = np.promote_types(cells.dtype, np.float32)
+        signless = {key: value for key, value in attrs.items() if key not in self._sign}
+        self.attrs = ranges.for_floats(attrs, cells.dtype, signless, self.dtype)
+
+    def __getitem__(self, key: Key) -> NDArray[Any]:
+        info = self.handle._native.refresh()  # Some may have been written since.
+        gaps = {info.spec.order: _native.unmarked_gaps(info)}
+        blank = self._mask(
+            _native.stale_steps(info) if self._hides_outdated else gaps, info.spec.dims
+        )
+        counts = LazyCells(self.handle, self.shape, self.handle.dtype, self.guard, self.root)[key]
+        floats = unpacked(self._sign, counts).astype(self.dtype)
+        return np.where(self._at(blank, key), self.dtype.type(np.nan), floats)

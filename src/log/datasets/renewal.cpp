@@ -1,6 +1,7 @@
 #include "log/datasets/renewal.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/limits.h"
 #include "base/status.h"
@@ -89,10 +90,31 @@ Status CheckLeavesNoGap(const ArrayEntry& array, int axis, const RangeSet& renew
   for (const Box& box : boxes) {
     if (!left.Touches(box[axis])) continue;
     return Error(Code::kInvalidArgument,
-                 "'{}' is packed with no marker, so the cells of a withdrawn step that this "
-                 "commit empties would read as values; write that whole step in one commit, or "
+                 "'{}' is packed with no marker, so the cells that a restart empties in this "
+                 "step would read as values; write that whole step in one commit, or "
                  "unpublish with keep_cells=True",
                  spec.name);
+  }
+  return {};
+}
+
+// The same holds for a step that an earlier commit has emptied, to give it another time.
+Status CheckRefillsWhole(const Catalog& before, const Catalog& after, const CommittedWrite& write) {
+  std::set<ArrayId> seen;
+  for (const CommittedWrite::Part& part : write.parts) {
+    const auto* old = before.arrays.Get(part.array->id());
+    if (old == nullptr || part.clears()) continue;
+    const StepMarks& marks = (*old)->steps;
+    const int axis = part.array->layout->order_dim;
+    if (marks.withdrawals.empty() || !marks.unwritten.Touches(part.box[axis]) ||
+        !seen.insert(part.array->id()).second) {
+      continue;
+    }
+    const RangeSet since(marks.withdrawals.begin()->first, kMaxExtent);
+    // A late variable's emptied step stays withdrawn. Any other was never written.
+    const RangeSet untaken = marks.late ? RangeSet() : WithdrawnSteps(**old);
+    const RangeSet emptied = (marks.unwritten & since) - (*old)->published - untaken;
+    UPWELL_TRY(CheckLeavesNoGap(*after.Find(part.array->id()), axis, emptied, write));
   }
   return {};
 }
@@ -141,6 +163,10 @@ Result<Renewal> Renewal::Of(const LogState& state, const Catalog& after, const p
   for (const auto& [place, own] : renewal.steps_) {
     if (state.level < Level::kRelease08 || own.renewed.empty() || own.is_label) continue;
     UPWELL_TRY(CheckLeavesNoGap(*after.Find(place.first), place.second, own.renewed, write));
+  }
+  if (state.level >= Level::kRelease08 &&
+      std::ranges::none_of(change.edits(), &pb::Edit::has_history)) {
+    UPWELL_TRY(CheckRefillsWhole(*state.catalog, after, write));
   }
   UPWELL_TRY(renewal.AddClears(state, after, write));
   return renewal;
