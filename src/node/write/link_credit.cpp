@@ -10,7 +10,9 @@ constexpr std::int64_t kMostCreditBytes = 64 * kMiB;
 // The link may keep a queue of this length, or of this part of what heads vary by in any case.
 constexpr Duration kToleratedQueue = 10ms;
 constexpr double kToleratedJitter = 0.5;
-constexpr std::size_t kHeadsCompared = 8;
+// A stall of this node looks like a queue too, but does not last.
+constexpr std::ptrdiff_t kHeadsToStopGrowing = 8;
+constexpr std::ptrdiff_t kHeadsToShrink = 32;
 // A link with small buffers drops packets before it shows a queue. Once it is full, messages slow
 // down in step with the credit.
 constexpr double kToleratedSlowing = 3;
@@ -25,17 +27,17 @@ std::int64_t LinkCredit::ChargeFor(std::int64_t message_bytes) {
   return std::clamp<std::int64_t>(message_bytes, 1, kLeastBytes / 2);
 }
 
-void LinkCredit::Reset() {
-  bytes_ = kLeastBytes;
+void LinkCredit::BeginBurst() {
+  bytes_ = contended_bytes_ = std::max(contended_bytes_ / 2, kLeastBytes);
   round_trip_ = Duration::max();
   heads_.clear();
-  mean_s_ = mean_bytes_ = 0;
 }
 
 // A queue on this node's link holds up every head. A machine that stalls holds up only some.
-bool LinkCredit::LinkHasQueue() const {
-  const Duration least = std::ranges::min(heads_);
-  const Duration mean = std::reduce(heads_.begin(), heads_.end()) / std::ssize(heads_);
+bool LinkCredit::ShowQueue(std::ptrdiff_t latest_heads) const {
+  const std::ptrdiff_t count = std::min(latest_heads, std::ssize(heads_));
+  const Duration least = *std::min_element(heads_.end() - count, heads_.end());
+  const Duration mean = std::reduce(heads_.end() - count, heads_.end()) / count;
   return Seconds(least - round_trip_) >
          std::max(Seconds(kToleratedQueue), kToleratedJitter * Seconds(mean - least));
 }
@@ -43,7 +45,7 @@ bool LinkCredit::LinkHasQueue() const {
 void LinkCredit::Note(const Arrival& arrival) {
   round_trip_ = std::min(round_trip_, arrival.head_took);
   heads_.push_back(arrival.head_took);
-  if (heads_.size() > kHeadsCompared) heads_.pop_front();
+  if (std::ssize(heads_) > kHeadsToShrink) heads_.pop_front();
 
   const auto size = static_cast<double>(std::max<std::int64_t>(arrival.message_bytes, 1));
   mean_s_ += (Seconds(arrival.took) - mean_s_) / kMessagesInMean;
@@ -54,11 +56,12 @@ void LinkCredit::Note(const Arrival& arrival) {
   const std::int64_t step = ChargeFor(arrival.message_bytes) / 2;
   const bool is_slowed = arrival.took - round_trip_ > kToleratedQueue &&
                          s_per_byte > kToleratedSlowing * best_s_per_byte_;
-  if (is_slowed || LinkHasQueue()) {
+  if (is_slowed || ShowQueue(kHeadsToShrink)) {
     bytes_ = std::max(bytes_ - step, kLeastBytes);
-  } else if (arrival.others_wait) {
+  } else if (arrival.others_wait && !ShowQueue(kHeadsToStopGrowing)) {
     bytes_ = std::min(bytes_ + step, most_bytes_);
   }
+  if (arrival.others_wait) contended_bytes_ = bytes_;
 }
 
 }  // namespace upwell

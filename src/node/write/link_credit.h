@@ -1,6 +1,7 @@
 // Works out how many bytes a node should let its writers have on their way at once.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <deque>
 
@@ -32,18 +33,19 @@ class LinkCredit {
     bool others_wait = false;
   };
   void Note(const Arrival& arrival);
-  // Forgets what it has learnt, since the next writers may be elsewhere.
-  void Reset();
+  // After a pause. The next writers may be elsewhere, so they get half of what the last ones had.
+  void BeginBurst();
 
   std::int64_t bytes() const { return bytes_; }
 
  private:
-  bool LinkHasQueue() const;
+  bool ShowQueue(std::ptrdiff_t latest_heads) const;
 
   std::int64_t most_bytes_;
   std::int64_t bytes_ = kLeastBytes;
-  Duration round_trip_ = Duration::max();  // The least that a head has taken.
-  std::deque<Duration> heads_;             // What the latest took.
+  std::int64_t contended_bytes_ = kLeastBytes;  // What it was when writers last waited for it.
+  Duration round_trip_ = Duration::max();       // The least that a head has taken.
+  std::deque<Duration> heads_;                  // What the latest took.
   // Of the latest messages, and the same at its best since the credit was at its least.
   double mean_s_ = 0;
   double mean_bytes_ = 0;

@@ -71,9 +71,32 @@ TEST(LinkCredit, GrowsOnAMachineThatKeepsStalling) {
   EXPECT_GE(credit.bytes(), 32 * kMiB);
 }
 
+// Each stall of the node holds up a score of heads alike.
+TEST(LinkCredit, DoesNotShrinkForAStallThatPasses) {
+  LinkCredit credit(kGiB);
+  for (int i = 0; i < 500; ++i) {
+    const Duration head = i % 25 == 0 ? 1ms : 60ms;
+    credit.Note({.message_bytes = kMiB, .head_took = head, .took = 130ms, .others_wait = true});
+  }
+  EXPECT_GE(credit.bytes(), 32 * kMiB);
+}
+
 TEST(LinkCredit, StaysWithinItsMemory) {
   EXPECT_EQ((ModelLink{.stream_bytes_per_s = 10e6, .credit = LinkCredit(8 * kMiB)}.Run().second),
             8);
+}
+
+TEST(LinkCredit, BeginsABurstWithHalfOfWhatTheLastHadWhileWritersWaited) {
+  ModelLink link{.stream_bytes_per_s = 10e6};
+  link.Run();
+  const std::int64_t reached = link.credit.bytes();
+  for (int i = 0; i < 200; ++i)
+    link.credit.Note({.message_bytes = kMiB, .head_took = 300ms, .took = 900ms});
+  EXPECT_EQ(link.credit.bytes(), LinkCredit::kLeastBytes);
+  link.credit.BeginBurst();
+  EXPECT_EQ(link.credit.bytes(), reached / 2);
+  for (int i = 0; i < 4; ++i) link.credit.BeginBurst();
+  EXPECT_EQ(link.credit.bytes(), LinkCredit::kLeastBytes);
 }
 
 TEST(LinkCredit, FollowsALinkThatSlowsAndRecovers) {
