@@ -63,12 +63,33 @@ std::set<NodeId> Evidence::Fit(Duration most_disk_lag) const {
   return fit;
 }
 
+bool Evidence::Counts(const pb::Sighting& complaint) const {
+  return complaint.complaints() > 0 && (!weights_.erratic.contains(complaint.client_machine()) ||
+                                        Sabotaged("believe-erratic-machine"));
+}
+
 double Evidence::Complaints(NodeId node) const {
   double sum = 0;
   const MemberId member = state_.nodes.at(node).member;
-  for (auto [next, last] = sightings_.equal_range(member); next != last; ++next)
-    sum += next->second.second->complaints();
+  for (auto [next, last] = sightings_.equal_range(member); next != last; ++next) {
+    if (Counts(*next->second.second)) sum += next->second.second->complaints();
+  }
   return sum;
+}
+
+double Evidence::ComplainingMachines(NodeId node) const {
+  std::set<std::uint32_t> machines;
+  double unplaced = 0;  // A node of 0.7.0 does not say where they run.
+  const MemberId member = state_.nodes.at(node).member;
+  for (auto [next, last] = sightings_.equal_range(member); next != last; ++next) {
+    const pb::Sighting& sighting = *next->second.second;
+    if (sighting.client_machine() == 0) {
+      unplaced += sighting.complaints();
+    } else if (Counts(sighting)) {
+      machines.insert(sighting.client_machine());
+    }
+  }
+  return unplaced + static_cast<double>(machines.size());
 }
 
 template <typename Measure>
@@ -119,7 +140,13 @@ bool Evidence::IsOutOfReach(NodeId node) const {
   if (complaints == 0 || Sabotaged("believe-any-client")) return complaints > 0;
   // A node that has just started has no clients yet, and one that is out of reach has none left.
   const auto clients = [this](NodeId any) { return heartbeats_.at(any)->clients(); };
-  return 4 * complaints >= std::max<double>(clients(node), Median(clients)) &&
+  const auto machines = [this](NodeId any) { return heartbeats_.at(any)->client_machines(); };
+  // A few machines among many get their way too, once their fault has proved to last.
+  const bool is_borne_out =
+      4 * ComplainingMachines(node) >= std::max<double>(machines(node), Median(machines)) ||
+      weights_.long_blamed.contains(state_.nodes.at(node).member) ||
+      Sabotaged("believe-one-machine");
+  return is_borne_out && 4 * complaints >= std::max<double>(clients(node), Median(clients)) &&
          complaints > 4 * Median([this](NodeId any) { return Complaints(any); });
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "log/state/state.h"
+#include "placement/complaints.h"
 #include "placement/heartbeat.pb.h"
 
 namespace upwell {
@@ -17,11 +18,14 @@ inline constexpr int kObserversToAgree = 2;
 inline constexpr int kHeartbeatsPerTimeout = 8;
 // A sick node gets no shards for this many timeouts, so that it cannot flap.
 inline constexpr int kSickLeaveTimeouts = 15;
+// Of machines, in the largest cluster.
+inline constexpr int kMostInQuarantine = 4;
 
 // Good for one instant. The state and the heartbeats must outlive it.
 class Evidence {
  public:
-  explicit Evidence(const LogState& state) : state_(state) {}
+  Evidence(const LogState& state, ComplaintRecord::Weights weights)
+      : state_(state), weights_(std::move(weights)) {}
 
   // Requires a member in good standing.
   void Add(MemberId member, const pb::HeartbeatRequest& heartbeat);
@@ -41,7 +45,8 @@ class Evidence {
   bool WorksMost(NodeId node) const;
   // Whether its work, or that of the whole cluster, would explain why it is late.
   bool IsBusy(NodeId node) const;
-  // Whether a good part of its clients cannot reach it, although they reach most nodes.
+  // Whether a good part of its clients, and of their machines, cannot reach it, although they reach
+  // most nodes.
   bool IsOutOfReach(NodeId node) const;
 
   bool AnyLacksPieces() const;
@@ -50,10 +55,13 @@ class Evidence {
   template <typename Measure>
   double Median(Measure of_node) const;
   double Complaints(NodeId node) const;
+  double ComplainingMachines(NodeId node) const;
+  bool Counts(const pb::Sighting& complaint) const;
   bool ManyMeetQueues() const;
   bool BlamesAll(MemberId observer, MemberId besides) const;
 
   const LogState& state_;
+  ComplaintRecord::Weights weights_;
   std::map<NodeId, const pb::HeartbeatRequest*> heartbeats_;
   std::multimap<MemberId, std::pair<MemberId, const pb::Sighting*>> sightings_;
 };

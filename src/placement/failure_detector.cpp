@@ -51,6 +51,7 @@ void FailureDetector::Heard(const pb::HeartbeatRequest& heartbeat, MonotonicTime
     adaptive_.NoteDelayOf(member, now - spoken_for - timeout_ / kHeartbeatsPerTimeout, now);
   }
   record = {now, true, heartbeat};
+  complaints_.Note(heartbeat, now);
   if (Duration(heartbeat.disk_lag_ns()) > timeout_ / 2) lagged_at_[member] = now;
 }
 
@@ -163,7 +164,7 @@ bool FailureDetector::CannotCallOut(MonotonicTime now) const {
 }
 
 Evidence FailureDetector::Gather(const LogState& state, MonotonicTime now) const {
-  Evidence evidence(state);
+  Evidence evidence(state, complaints_.Weigh(state, now));
   for (const auto& [id, record] : records_) {
     if (record.ever_heard && now - record.last_heard <= timeout_ / 2 && state.InGoodStanding(id))
       evidence.Add(id, record.vitals);
@@ -176,6 +177,7 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
   std::erase_if(lagged_at_, [&](const auto& lagged) {
     return !records_.contains(lagged.first) || now - lagged.second > kSlowDiskTimeouts * timeout_;
   });
+  complaints_.ForgetOld(now);
   const Duration absence = now - std::exchange(last_tick_, now);
   if (absence > timeout_ / 4) {
     adaptive_.NoteDelay(absence, now);

@@ -71,6 +71,7 @@ class FailureDetector {
   MonotonicTime last_tick_;
   MonotonicTime calls_fail_since_ = kNever;
   std::map<MemberId, Record> records_;
+  ComplaintRecord complaints_{timeout_};
   std::map<MemberId, MonotonicTime> lagged_at_;  // Those whose disks have lately been slow.
   std::map<NodeId, MonotonicTime> slow_since_;   // Those whose syncs are far slower than most.
   std::set<MemberId> slow_disks_;                // And have long been.

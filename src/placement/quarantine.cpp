@@ -49,7 +49,8 @@ bool CanBeSpared(const LogState& state, const Evidence& evidence, NodeId node,
   usable.merge(evidence.Fit(timeout / 2));
   usable.erase(node);
   const auto most_out = std::max<std::int64_t>(
-      std::min<std::int64_t>(std::ssize(state.nodes) / 8, 3) + 1, state.copies() - 1);
+      std::min<std::int64_t>(std::ssize(state.nodes) / 8 + 1, kMostInQuarantine),
+      state.copies() - 1);
   return out < most_out && CanTakeWrites(state, usable) &&
          std::ranges::all_of(state.shards, has_other_server);
 }

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
+#include "base/bytes.h"
 #include "base/scheduler.h"
 
 namespace upwell {
@@ -27,8 +29,14 @@ bool IsIdle(const ClientLoad& load) {
 
 }  // namespace
 
+std::uint32_t ClientMachineOf(const Origin& origin) {
+  const std::string_view address = origin.address;
+  return static_cast<std::uint32_t>(Checksum(address.substr(0, address.rfind(':')))) | 1;
+}
+
 Usage::Meter::Meter(const Origin& origin)
     : load_{.user = origin.account.user, .client = origin.client, .priority = origin.priority},
+      machine_(ClientMachineOf(origin)),
       faded_at_(Now()) {}
 
 void Usage::Meter::Add(const ClientLoad& amounts) {
@@ -56,10 +64,15 @@ bool Usage::HasLeft(const Requester& requester) const {
   return meter == meters_.end() || meter->second.use_count() == 1;
 }
 
-std::int64_t Usage::ClientsSince(MonotonicTime time) const {
-  return std::ranges::count_if(meters_, [&](auto& entry) {
-    return entry.second->used_at_ >= time || entry.second->load_.running > 0;
-  });
+Usage::Count Usage::ClientsSince(MonotonicTime time) const {
+  std::int64_t clients = 0;
+  std::set<std::uint32_t> machines;
+  for (const auto& [key, meter] : meters_) {
+    if (meter->used_at_ < time && meter->load_.running == 0) continue;
+    ++clients;
+    machines.insert(meter->machine_);
+  }
+  return {clients, std::ssize(machines)};
 }
 
 void Usage::NoteArchiveRead(std::int64_t bytes) {

@@ -11,6 +11,9 @@
 
 namespace upwell {
 
+// A number for the machine that a client runs on, as its address shows it. Never zero.
+std::uint32_t ClientMachineOf(const Origin& origin);
+
 // It keeps rates, which fade within seconds, so it need not remember clients that have left.
 class Usage {
  public:
@@ -27,6 +30,7 @@ class Usage {
     void Fade();
 
     ClientLoad load_;
+    std::uint32_t machine_;
     MonotonicTime faded_at_;
     MonotonicTime used_at_ = MonotonicTime::min();
   };
@@ -38,7 +42,11 @@ class Usage {
   bool HasLeft(const Requester& requester) const;
 
   // How many have read or written since then, or are waiting to.
-  std::int64_t ClientsSince(MonotonicTime time) const;
+  struct Count {
+    std::int64_t clients = 0;
+    std::int64_t machines = 0;
+  };
+  Count ClientsSince(MonotonicTime time) const;
 
   // Counts a load from the archive for the running task's requester.
   void NoteArchiveRead(std::int64_t bytes);

@@ -461,6 +461,47 @@ TEST(Complaints, WritersWhoseProbesWaitBehindTheirCellsSpareTheNode) {
   EXPECT_EQ(scenario.Total("expulsions"), 0);
 }
 
+// One machine has most of the clients, and `others` have one each.
+struct CrowdedMachine : Ward {
+  explicit CrowdedMachine(int others) : Ward(16) {
+    for (int i = 0; i < 24 + others; ++i) {
+      const std::string name = fmt::format("job{}", i);
+      scenario.KeepReading(scenario.AddUser(i < 24 ? "crowded" : name, {.name = name}),
+                           scenario.whole_step, 200ms);
+    }
+    scenario.world.RunFor(2s);
+  }
+
+  // The packets between it and `count` nodes are lost for a while, and then those of the next.
+  void LosePackets(std::size_t count, Duration each, std::size_t turns) {
+    for (std::size_t turn = 0; turn < turns; ++turn) {
+      for (std::size_t i = 0; i < count; ++i)
+        network.Cut("crowded", scenario.cluster.machines[(turn * count + i) % 16].host);
+      scenario.world.RunFor(each);
+      network.HealAll();
+    }
+  }
+};
+
+TEST(StarvedMachine, IsOneWitnessAmongMany) {
+  CrowdedMachine ward(8);
+  ward.LosePackets(1, 4s, 3);
+  EXPECT_EQ(ward.taken_out, 0);
+}
+
+TEST(StarvedMachine, HasNoSayOnceItBlamesManyNodes) {
+  CrowdedMachine ward(0);
+  ward.LosePackets(6, 3s, 1);
+  ward.LosePackets(2, 3s, 1);
+  EXPECT_EQ(ward.taken_out, 0);
+}
+
+TEST(Complaints, OfOneMachineAmongManyCountIfTheyLast) {
+  CrowdedMachine ward(8);
+  ward.LosePackets(1, 12s, 1);
+  EXPECT_EQ(ward.taken_out, 1);
+}
+
 TEST(Quarantine, ClientsCannotEmptyTheCluster) {
   EXPECT_EQ(ClientsComplainOf(1, 1), 0);
   EXPECT_EQ(ClientsComplainOf(7, 8), 0);

@@ -13,6 +13,7 @@ namespace {
 // A late answer takes this many times as long as another node's, and this part of a timeout.
 constexpr int kLateFactor = 3;
 constexpr int kLeastLatenessPerTimeout = 32;
+constexpr int kTicksPerLateness = 4;
 // Spot checks then cost a link 0.6 MB/s at most.
 constexpr int kSpotCheckTimeouts = 10;
 // Padding grows by this factor, from its square below the limit, while the links carry it easily.
@@ -26,6 +27,7 @@ constexpr double kFullLinkBytesPerS = 40e6;
 constexpr double kEasyLoopShare = 0.15;
 // Queues are remembered for this many times as long as they were met.
 constexpr int kQueueMemory = 3;
+constexpr int kMostStalledPatiences = 4;
 constexpr std::size_t kMaxComplaints = 16'384;
 // Each change of members gives every node other subjects, and so costs it handshakes. While
 // hundreds join, nodes keep their subjects for this long for each member.
@@ -52,9 +54,13 @@ Task<> Observer::Run() {
     // All get the same probe, since they are compared.
     pb::ProbeRequest request;
     if (ShouldPad()) request.mutable_padding()->resize(padding_size_);
+    stalled_ = {};
+    Scope ticking;
+    ticking.Spawn(CountStalls());
     Scope round;
     for (auto& [node, subject] : subjects_) round.Spawn(Ask(node, subject, request));
     co_await round.Join();
+    ticking.Cancel();
     const bool padded = !request.padding().empty();
     if (!padded) MeasureQueues();
     padding_grows_ = padded && FitPadding();
@@ -171,22 +177,41 @@ Duration Observer::Allowance(const Subject& subject) const {
   return std::max(2 * least, kRoundTripsOfPadding * std::min(subject.quickest, least / 4));
 }
 
+// An observer that stalls between two answers would blame the second node for it.
+Task<> Observer::CountStalls() {
+  for (;;) {
+    next_tick_ = Now() + options_.failure_timeout / kLeastLatenessPerTimeout / kTicksPerLateness;
+    co_await SleepUntil(next_tick_);
+    stalled_ = StalledInRound();
+  }
+}
+
+Duration Observer::StalledInRound() const {
+  if (Sabotaged("believe-stalled-observer")) return {};
+  return stalled_ + (Now() - std::min(Now(), next_tick_));
+}
+
 Task<> Observer::Ask(NodeId node, Subject& subject, pb::ProbeRequest request) {
   const std::string address = log_.state().AddressOf(node);
   const bool padded = !request.padding().empty();
   const Duration patience = adaptive_.Timeout(Now()) / 4;
   const MonotonicTime began = Now();
-  const MonotonicTime deadline = began + patience + (padded ? Allowance(subject) : 0ns);
+  const MonotonicTime due = began + patience + (padded ? Allowance(subject) : 0ns);
   request.set_member(Raw(subject.member));
   subject.delay.reset();
   // A connection may break by itself.
-  for (Duration pause = 1ms; Now() < deadline; co_await Sleep(pause *= 2)) {
+  for (Duration pause = 1ms;; co_await Sleep(pause *= 2)) {
+    // It asks again after a stall of its own, but not for ever.
+    const MonotonicTime deadline =
+        due + std::min(StalledInRound(), kMostStalledPatiences * patience);
+    if (Now() >= deadline) break;
     const auto reply = padded ? co_await caller_.Call<PaddedProbeMethod>(address, request, deadline)
                               : co_await caller_.Call<ProbeMethod>(address, request, deadline);
     // Even a refusal shows that it runs.
     if (reply.code() != Code::kUnavailable) {
       if (!padded) subject.quickest = std::min(subject.quickest, Now() - began);
       subject.delay = Now() - began;
+      subject.own_stall = StalledInRound();
       subject.answered_at = Now();
       subject.on_trial = reply.ok() && reply->message.on_trial();
       subject.busy = reply.ok() && reply->message.busy();
@@ -203,7 +228,7 @@ void Observer::Compare(NodeId node, Subject& subject, bool padded) {
   const bool was_well = subject.finding == pb::Sighting::NONE;
   // It is harder to come back than to stay, or a node at the limit would come and go.
   const Duration limit = padded ? Allowance(subject) : least / (subject.on_trial ? 4 : 1);
-  const bool is_late = IsOutdone(node) && subject.delay >= limit;
+  const bool is_late = IsOutdone(node) && subject.delay >= limit + subject.own_stall;
   // A probe often misses a node that runs in fits and starts. Where it has no third observer, both
   // must agree, so one prompt answer does not clear it.
   const bool was_late = std::exchange(subject.was_late, is_late) && subjects_.size() < kObservers;
@@ -318,7 +343,9 @@ void Observer::Report(pb::HeartbeatRequest& heartbeat) {
   heartbeat.MergeFrom(load_);
   heartbeat.set_on_trial(IsOnTrial());
   heartbeat.set_meets_queues(MeetsQueues());
-  heartbeat.set_clients(usage_.ClientsSince(Now() - options_.failure_timeout));
+  const Usage::Count users = usage_.ClientsSince(Now() - options_.failure_timeout);
+  heartbeat.set_clients(users.clients);
+  heartbeat.set_client_machines(users.machines);
   const auto add = [&heartbeat](MemberId member) {
     pb::Sighting* sighting = heartbeat.add_sightings();
     sighting->set_member(Raw(member));
@@ -331,11 +358,16 @@ void Observer::Report(pb::HeartbeatRequest& heartbeat) {
     if (subject.finding >= pb::Sighting::SILENT)
       sighting->set_silent_for_ns((Now() - subject.answered_at).count());
   }
-  std::map<MemberId, std::uint32_t> counts;
+  std::map<std::pair<MemberId, std::uint32_t>, std::uint32_t> counts;
   for (const auto& [complaint, time] : complaints_) {
-    if (time >= Now() - options_.failure_timeout / 2) ++counts[complaint.first];
+    const auto& [member, machine, client] = complaint;
+    if (time >= Now() - options_.failure_timeout / 2) ++counts[{member, machine}];
   }
-  for (const auto& [member, count] : counts) add(member)->set_complaints(count);
+  for (const auto& [source, count] : counts) {
+    pb::Sighting* sighting = add(source.first);
+    sighting->set_client_machine(source.second);
+    sighting->set_complaints(count);
+  }
 }
 
 Answered<ProbeMethod> Observer::Probe(const pb::ProbeRequest& request) {
@@ -358,7 +390,7 @@ Answered<WatchMethod> Observer::Watch(const pb::Empty& /*request*/) {
 Answered<ComplainMethod> Observer::Complain(const pb::Complaint& request, const Call& call) {
   const MemberId member{request.member()};
   if (log_.state().InGoodStanding(member) && complaints_.size() < kMaxComplaints)
-    complaints_[{member, call.from->requester.client}] = Now();
+    complaints_[{member, ClientMachineOf(*call.from), call.from->requester.client}] = Now();
   co_return Answer<pb::Empty>{};
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <tuple>
 
 #include "base/counters.h"
 #include "base/scope.h"
@@ -45,6 +46,7 @@ class Observer {
     MemberId member{};
     pb::Sighting::Finding finding = pb::Sighting::NONE;
     std::optional<Duration> delay = {};   // Of this round's answer.
+    Duration own_stall{};                 // The part of that in which the observer did not run.
     Duration quickest = Duration::max();  // Of its answers to small probes.
     MonotonicTime answered_at = Now();
     bool on_trial = false;
@@ -60,6 +62,8 @@ class Observer {
   bool ShouldPad() const;
   bool FitPadding();
   Duration Allowance(const Subject& subject) const;
+  Task<> CountStalls();
+  Duration StalledInRound() const;
   Task<> Ask(NodeId node, Subject& subject, pb::ProbeRequest request);
   void Compare(NodeId node, Subject& subject, bool padded);
   bool IsOutdone(NodeId node) const;
@@ -78,7 +82,8 @@ class Observer {
   std::map<NodeId, Subject> subjects_;
   Version chosen_for_{};                            // The version of the map.
   MonotonicTime next_turn_ = MonotonicTime::min();  // Of the ring.
-  std::map<std::pair<MemberId, std::uint32_t>, MonotonicTime> complaints_;  // And by which client.
+  // Of which member, from which machine, and by which client.
+  std::map<std::tuple<MemberId, std::uint32_t, std::uint32_t>, MonotonicTime> complaints_;
   Signal found_;
   bool has_news_ = false;
   std::size_t padding_size_;  // Of the next padded probe.
@@ -96,6 +101,8 @@ class Observer {
   MemberId self_{};
   MemberId spared_trial_{};  // The member whose successor needs none.
   MonotonicTime trial_ends_ = MonotonicTime::min();
+  MonotonicTime next_tick_ = kNever;
+  Duration stalled_{};    // Of this round, the time in which this node itself did not run.
   Duration overslept_{};  // In the last few rounds, on average.
 };
 
