@@ -174,7 +174,7 @@ std::span<const Setting> AllSettings() {
        UPWELL_PARSE(link_rate_bytes_per_s, RateCap(text))},
       {"failure_timeout", kTunable, "A node that is silent this long is replaced (1s)",
        UPWELL_PARSE(node.failure_timeout, Period(text, 100ms))},
-      {"write_window", kTunable, "A write must commit this soon after it starts (60s)",
+      {"write_window", kTunable, "A write expires after this much silence (60s)",
        UPWELL_PARSE(node.write_window, Period(text, 1s))},
       {"checkpoint_interval", kTunable, "The longest that writes wait for write-back (20s)",
        UPWELL_PARSE(node.checkpoint_interval, Period(text, 100ms))},

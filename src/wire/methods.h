@@ -25,6 +25,7 @@ using EvictMethod =
     Method<12, pb::EvictRequest, pb::EvictResponse, Access::kAdmin, Channel::kControl>;
 using UsersMethod =
     Method<30, pb::UsersRequest, pb::UsersResponse, Access::kAdmin, Channel::kControl>;
+inline constexpr int kHoldsPerWindow = 6;
 using HoldMethod = Method<70, pb::HoldRequest, pb::HoldResponse, Access::kWrite, Channel::kControl>;
 using AwaitNameMethod =
     Method<71, pb::AwaitNameRequest, pb::AwaitStepResponse, Access::kRead, Channel::kControl>;

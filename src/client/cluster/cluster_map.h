@@ -11,11 +11,15 @@
 #include "base/copies.h"
 #include "base/ids.h"
 #include "base/release.h"
+#include "base/time.h"
 #include "upwell/result.h"
 #include "wire/handshake.h"
 #include "wire/messages.pb.h"
 
 namespace upwell {
+
+// Nodes of 0.7.0 do not tell theirs.
+inline constexpr Duration kUsualWriteWindow = 60s;
 
 // A constant, shared between threads.
 class ClusterMap {
@@ -44,6 +48,9 @@ class ClusterMap {
   // Those that are neither down nor draining, by id.
   std::span<const NodeId> up_nodes() const { return up_nodes_; }
   std::size_t copies() const { return std::max<std::size_t>(message_.copies(), kFewestCopies); }
+  Duration write_window() const {
+    return message_.write_window_ms() > 0 ? message_.write_window_ms() * 1ms : kUsualWriteWindow;
+  }
   std::size_t shard_count() const { return write_sets_.size(); }
 
   // These two give null if there is none.

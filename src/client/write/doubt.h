@@ -25,16 +25,20 @@ class WriteDoubt {
 
   bool clear() const { return !may_commit_; }
 
-  // Call before each request, with its `began`. Gives the `sent` for `Caller::Call`.
-  bool* Try(Version began) {
+  // Call before each request, with its `began` and `asked_at`. Gives the `sent` for `Caller::Call`.
+  bool* Try(Version began, Version asked_at = {}) {
     earlier_may_commit_ = may_commit_;
-    latest_began_ = may_commit_ ? std::max(latest_began_, began) : began;
+    earlier_ = may_commit_ ? latest_ : Positions{};
+    latest_ = {std::max(earlier_.began, began), std::max({earlier_.asked_at, began, asked_at})};
     if (!may_commit_) undecided_through_ = began;
     return &may_commit_;
   }
 
   // The last request can never commit. That says nothing about those before it.
-  void TurnedDown() { may_commit_ = earlier_may_commit_; }
+  void TurnedDown() {
+    may_commit_ = earlier_may_commit_;
+    latest_ = earlier_;
+  }
   // The log has refused the id for good, or no request under it has committed or ever can.
   void Settled() { may_commit_ = earlier_may_commit_ = false; }
 
@@ -45,7 +49,7 @@ class WriteDoubt {
     const bool gap = Raw(from) > Raw(undecided_through_) + 1;
     if (from == Version{} || (gap && !Sabotaged("overlook-forgotten-verdicts"))) return false;
     undecided_through_ = std::max(undecided_through_, Version{response.version()});
-    return latest_began_ < std::max(from, Version{response.write_horizon()});
+    return latest_.began < from || latest_.asked_at < Version{response.write_horizon()};
   }
 
   // What the caller is told if the write ends now.
@@ -56,10 +60,16 @@ class WriteDoubt {
   }
 
  private:
+  struct Positions {
+    Version began{};
+    Version asked_at{};
+  };
+
   bool& may_commit_;
   bool earlier_may_commit_ = false;
-  Version latest_began_ = kLatest;  // No request that may commit began later.
-  Version undecided_through_{};     // None of them had committed by this position.
+  Positions latest_{kLatest, kLatest};  // No request that may commit has later ones.
+  Positions earlier_;                   // The same, before the last try.
+  Version undecided_through_{};         // None of them had committed by this position.
 };
 
 }  // namespace upwell

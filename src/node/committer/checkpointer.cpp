@@ -13,9 +13,6 @@ constexpr std::int64_t kByteMarks = 256;
 // So the wait counts from the last root, and doubles whenever a root or a point has come too late.
 constexpr int kStuckIntervals = 3;
 constexpr int kMaxPatience = 64;
-// Holds also keep the parts of jobs that have died, so they must end.
-constexpr Duration kLongestHold = 6h;
-constexpr int kHoldsPerWindow = 6;
 constexpr int kStuckTimeouts = 2;  // The same, once its owner has said that it fails.
 constexpr std::int64_t kLogReserveDivisor = 4;
 // Past the recovery point, the log is trimmed once it holds this part of its limit, if what is
@@ -42,8 +39,8 @@ Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, Runti
       backlog_(options.flush_time, log, counters),
       last_checkpoint_(Now()),
       last_progress_(Now()) {
-  appender_.Obey(
-      {.late = [this] { return DueWriteHorizon(); }, .old = [this] { return MidWindow(); }});
+  appender_.Obey({.late = [this] { return horizons_.DueWriteHorizon(); },
+                  .old = [this] { return horizons_.MidWindow(); }});
 }
 
 void Checkpointer::OnRecord(const AppliedRecord& applied) {
@@ -54,6 +51,7 @@ void Checkpointer::OnRecord(const AppliedRecord& applied) {
   overtook_ |= applied.record.has_recoverable() && !applied.outcome.status.ok();
   backlog_.OnRecord(applied, Now());
   if (!applied.outcome.status.ok()) return;
+  if (applied.record.has_lead() && log_.IsCommitter()) horizons_.InheritHolds();
   if (applied.record.has_archived()) {
     last_archived_ = applied.outcome.version;
     last_progress_ = Now();
@@ -198,82 +196,19 @@ bool Checkpointer::CheckpointIsDue() const {
   return nearly_due && Now() - last_change_at_ >= options_.upkeep_period / 2;
 }
 
-Answered<HoldMethod> Checkpointer::Hold(const pb::HoldRequest& request) {
-  if (!log_.IsCommitter() && request.pass_on())
-    co_return co_await appender_.PassOn<HoldMethod>(request);
-  HoldFor(1ms * std::clamp<std::int64_t>(request.age_ms(), 0, kLongestHold / 1ms));
-  Answer<pb::HoldResponse> answer;
-  answer.message.set_again_ms(options_.write_window / kHoldsPerWindow / 1ms);
-  co_return answer;
-}
-
-void Checkpointer::HoldSince(Version began) {
-  const auto later = std::ranges::partition_point(
-      positions_, [&](const auto& was) { return was.second <= began; });
-  HoldFor(later == positions_.end() ? 0s : std::min<Duration>(Now() - later->first, kLongestHold));
-}
-
-void Checkpointer::HoldFor(Duration age) {
-  const Duration period = options_.write_window / kHoldsPerWindow;
-  // Rounded, so that one job's requests share an entry, and the entries are few.
-  const MonotonicTime from = Now() - age;
-  holds_[from - from.time_since_epoch() % period] = Now() + options_.write_window;
-}
-
-Duration Checkpointer::WriteWindow() {
-  std::erase_if(holds_, [](const auto& hold) { return hold.second < Now(); });
-  if (holds_.empty() || HeldBytes() > options_.limits.log_bytes / 2) return options_.write_window;
-  return options_.write_window + (Now() - holds_.begin()->first);
-}
-
-// Requests to commit that were made before this position may be a window old by now.
-Version Checkpointer::DueWriteHorizon() {
-  auto fresh = std::ranges::partition_point(
-      positions_, [&](const auto& was) { return Now() - was.first >= options_.write_window; });
-  if (fresh != positions_.begin()) {
-    last_passed_at_ = std::prev(fresh)->first;
-    due_write_horizon_ = std::max(due_write_horizon_, std::prev(fresh)->second);
-  }
-  // The log may have reached the next position that was noted just after that one.
-  if (last_passed_at_ <= Now() - options_.write_window) {
-    if (fresh == positions_.end()) fresh = positions_.emplace(fresh, Now(), log_.state().version);
-    due_write_horizon_ = std::max(due_write_horizon_, Version{Raw(fresh->second) + 1});
-  }
-  return due_write_horizon_;
-}
-
-// The same for half a window.
-Version Checkpointer::MidWindow() const {
-  const MonotonicTime middle = Now() - options_.write_window / 2;
-  const auto fresh = std::ranges::partition_point(
-      positions_, [&](const auto& was) { return was.first <= middle; });
-  if (fresh == positions_.begin() && last_passed_at_ > middle) return {};
-  return fresh == positions_.end() ? kLatest : Version{Raw(fresh->second) + 1};
-}
-
 // The record is also the committer's sign of life, so it is logged even if nothing moves.
 Task<> Checkpointer::AdvanceHorizon() {
-  positions_.emplace_back(Now(), log_.state().version);
+  horizons_.Start();
   for (;;) {
     co_await Sleep(options_.horizon_period());
     const LogState& state = log_.state();
-    Version horizon = state.horizon;
-    if (positions_.empty() || positions_.back().second != state.version)
-      positions_.emplace_back(Now(), state.version);
-    const Duration window = WriteWindow();
-    while (positions_.size() > 1 && (Now() - positions_.front().first >= window ||
-                                     Raw(state.version) - Raw(positions_.front().second) >
-                                         options_.limits.records_since_horizon)) {
-      horizon = std::max(horizon, positions_.front().second);
-      last_passed_at_ = positions_.front().first;
-      positions_.pop_front();
-    }
+    const Version horizon = horizons_.Advance(HeldBytes() <= options_.limits.log_bytes / 2);
     if (trim_point_ && !log_.IsCommitter() && horizon > trim_point_->version) trim_point_.reset();
     if (!log_.IsCommitter()) continue;
     pb::Record record;
     record.set_horizon(Raw(horizon));
     std::vector records{std::move(record)};
-    if (const Version due = DueWriteHorizon(); due > state.write_horizon)
+    if (const Version due = horizons_.DueWriteHorizon(); due > state.write_horizon)
       records.emplace_back().set_write_horizon(Raw(due));
     (void)co_await appender_.AppendAll(std::move(records));
   }

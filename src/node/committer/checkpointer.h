@@ -2,20 +2,18 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
 
 #include "node/archive/archive_names.h"
 #include "node/archive/pulse_keeper.h"
 #include "node/committer/backlog_budget.h"
 #include "node/committer/flush_obstacles.h"
+#include "node/committer/horizons.h"
 #include "node/common/options.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
-#include "rpc/reply.h"
 #include "runtime/log_store.h"
 #include "runtime/runtime.h"
-#include "wire/methods.h"
 
 namespace upwell {
 
@@ -42,11 +40,6 @@ class Checkpointer {
   // Whether the archive's recovery point has every change up to `version`, and every repair.
   bool Flushed(Version version) const;
 
-  // Lets a job that prepares parts for long still commit them. The bounds on the log come first.
-  Answered<HoldMethod> Hold(const pb::HoldRequest& request);
-  // The same for a window from now, for parts that began at this position.
-  void HoldSince(Version began);
-
   // Whether further changes must wait for a trim. An etcd that fills stays shut until it is mended.
   bool LogIsFull() const;
   // The same for small changes that only free data, which may be the way out. They have a reserve.
@@ -54,6 +47,7 @@ class Checkpointer {
   // Of the changes that no trim can free yet.
   std::int64_t HeldBytes() const { return change_bytes_ - trimmable_bytes_; }
 
+  Horizons& horizons() { return horizons_; }
   FlushObstacles& obstacles() { return obstacles_; }
   BacklogBudget& backlog() { return backlog_; }
   // The newest root's record. Never zero.
@@ -65,10 +59,6 @@ class Checkpointer {
   const Status& trouble() const { return trouble_; }
 
  private:
-  void HoldFor(Duration age);
-  Duration WriteWindow();
-  Version DueWriteHorizon();
-  Version MidWindow() const;
   Task<> AdvanceHorizon();
   Task<> KeepRecoveryPoint(Lighten lighten);
   void CountChange(std::int64_t bytes);
@@ -90,6 +80,7 @@ class Checkpointer {
   Appender& appender_;
   BacklogBudget backlog_;
   FlushObstacles obstacles_{log_};
+  Horizons horizons_{log_, options_};
   Version last_gave_way_{};
   Version last_archived_{1};
   Version wanted_{};
@@ -103,12 +94,8 @@ class Checkpointer {
   int patience_ = 1;
   bool overtook_ = false;  // A root has come for an earlier checkpoint than the newest.
   std::optional<MonotonicTime> dirty_since_;
-  std::deque<std::pair<MonotonicTime, Version>> positions_;  // Where the log has lately been.
-  MonotonicTime last_passed_at_ = kNever;  // When the newest of those behind the window was noted.
-  Version due_write_horizon_{};
-  std::map<MonotonicTime, MonotonicTime> holds_;  // From when parts are held, and until when.
-  std::optional<LogState> trim_point_;            // A checkpoint that waits for the horizon.
-  Unarchived trim_backlog_;                       // Its commits, if it is not recoverable.
+  std::optional<LogState> trim_point_;  // A checkpoint that waits for the horizon.
+  Unarchived trim_backlog_;             // Its commits, if it is not recoverable.
   Version trimmed_through_{};
   std::int64_t change_bytes_at_trim_ = 0;
   CatalogBase base_;          // Of the last point that this node logged.

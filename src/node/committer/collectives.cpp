@@ -14,6 +14,8 @@
 namespace upwell {
 namespace {
 
+constexpr std::size_t kMostStagingWrites = 4096;
+
 // As at a meeting, where each process keeps one id.
 bool IsEmpty(const pb::Change& part) {
   return part.parts().empty() && part.edits().empty() && part.prepared().empty();
@@ -89,7 +91,6 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
         if (!taken.insert(given).second || (rank == 0 && Sabotaged("collective-lacks-a-rank")))
           continue;
         whole.set_began(std::min(whole.began(), given->began()));
-        // No hold covers a collective write.
         whole.set_asked_at(std::min(whole.asked_at(), std::max(given->began(), given->asked_at())));
         parts.insert(parts.end(), given->prepared().begin(), given->prepared().end());
         parts.emplace_back(*given).clear_prepared();
@@ -111,6 +112,15 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
   }
   co_await gathering->answer.Wait();
   co_return gathering->answer.value();
+}
+
+void Collectives::NoteStaging(WriteId id) {
+  if (!last_staged_.contains(id)) {
+    std::erase_if(last_staged_,
+                  [](const auto& write) { return Now() - write.second > 2 * kLongestGathering; });
+    if (last_staged_.size() >= kMostStagingWrites) return;
+  }
+  last_staged_[id] = Now();
 }
 
 bool Collectives::SupersedesAPart(const pb::Change& part, const LogState& state) const {
@@ -139,6 +149,8 @@ void Collectives::Dismiss(WriteId id) {
   pb::CommitResponse response;
   response.set_ranks_arrived(gathering.parts.size());
   response.set_waiting_since(Raw(gathering.since));
+  if (const auto staged = last_staged_.find(id); staged != last_staged_.end())
+    response.set_last_staged(staged->second.time_since_epoch().count());
   response.set_message(fmt::format("{} of {} ranks have not sent their parts, such as rank {}",
                                    gathering.ranks - gathering.parts.size(), gathering.ranks,
                                    missing));

@@ -26,6 +26,8 @@ class Collectives {
   Task<Result<pb::CommitResponse>> Join(const pb::Change& part, const Account& account,
                                         Version position, MonotonicTime deadline,
                                         const Decide& decide);
+  // Some rank is getting on with its part, which is progress for those that wait for it.
+  void NoteStaging(WriteId id);
   // Sends the waiting ranks away, to ask again.
   void Dismiss(WriteId id);
   // A combiner that fails leaves its part behind. This tells whether `part` brings one of those
@@ -48,6 +50,7 @@ class Collectives {
   };
 
   std::map<WriteId, std::shared_ptr<Gathering>> gatherings_;
+  std::map<WriteId, MonotonicTime> last_staged_;
 };
 
 }  // namespace upwell

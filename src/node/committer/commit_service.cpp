@@ -103,6 +103,11 @@ Version LastUseOfTickets(const LogMachine& machine, const pb::Change& change) {
   return last;
 }
 
+bool WasGivenUp(const LogMachine& machine, WriteId id) {
+  const std::optional<Outcome> decided = machine.Decided(id);
+  return decided && decided->status.code() == Code::kCancelled;
+}
+
 std::int64_t CostOf(const pb::Change& change) {
   const auto bytes = static_cast<std::int64_t>(change.ByteSizeLong());
   if (EditsCatalog(change) || !WritesCells(change)) return bytes + kEditOverheadBytes;
@@ -161,6 +166,21 @@ Answered<CommitMethod> CommitService::CommitForwarded(const pb::ForwardedCommit&
       from.requester, Serve(forwarded.change(), from, forwarded.vouched(), call.deadline));
 }
 
+Answered<HoldMethod> CommitService::Hold(const pb::HoldRequest& request) {
+  if (!log_.IsCommitter() && request.pass_on())
+    co_return co_await appender_.PassOn<HoldMethod>(request);
+  if (request.began() != 0) {
+    checkpointer_.horizons().Hold(Version{request.began()});
+  } else {
+    checkpointer_.horizons().HoldAllSince(
+        1ms * std::clamp<std::int64_t>(request.age_ms(), 0, Duration::max() / 1ms));
+  }
+  if (request.has_staging_for()) collectives_.NoteStaging(IdOf(request.staging_for()));
+  Answer<pb::HoldResponse> answer;
+  answer.message.set_again_ms(options_.write_window / kHoldsPerWindow / 1ms);
+  co_return answer;
+}
+
 Answered<CommitMethod> CommitService::Serve(const pb::Change& change, const Origin& from,
                                             bool vouched, MonotonicTime deadline) {
   const MonotonicTime began = Now();
@@ -201,6 +221,11 @@ Task<Result<pb::CommitResponse>> CommitService::Gather(const pb::Change& part, c
   }
   if (decided && !decided->status.ok())
     co_return Verdict(pb::CommitResponse::VERDICT_REFUSED, decided->status);
+  // Held parts give way to other writers. The rank then queues for room, under a new id.
+  if (!decided && !part.parts().empty() && WasGivenUp(log_.machine(), IdOf(part))) {
+    co_return Verdict(pb::CommitResponse::VERDICT_REFUSED,
+                      {Code::kNoSpace, "a rank's part gave way while others waited for its room"});
+  }
   if (const Status seen = decided ? Status() : CheckSeesArraysOf(log_.state(), from.account, part);
       !seen.ok())
     co_return Verdict(pb::CommitResponse::VERDICT_TURNED_AWAY, seen);
@@ -244,6 +269,10 @@ Task<Result<pb::CommitResponse>> CommitService::Gather(const pb::Change& part, c
   if (response.ok() && response->verdict() == pb::CommitResponse::VERDICT_TOO_OLD &&
       !log_.state().HasExpired(part))
     co_return NotNow("another rank is sending its part again");
+  if (response.ok() && response->verdict() == pb::CommitResponse::VERDICT_REFUSED &&
+      response->code() == Raw(TicketWasGivenUp().code()) &&
+      !log_.machine().Decided(IdOf(part.share())))
+    co_return NotNow("a rank's part gave way while others waited for its room");
   if (!response.ok() || response->verdict() != pb::CommitResponse::VERDICT_COMMITTED) {
     co_return response;
   }
@@ -410,8 +439,8 @@ std::optional<pb::CommitResponse> CommitService::HoldBack(const pb::Change& chan
       (TooMuchIsUnarchived(log_.machine().unarchived(), options_) ||
        !queue_.Admit(IdOf(change), !checkpointer_.backlog().IsSpent(), Now()))) {
     checkpointer_.Want(log_.state().version);
-    // Other writes start again if they grow too old, but tickets cannot.
-    if (!change.prepared_ids().empty()) checkpointer_.HoldSince(Version{change.began()});
+    // Tickets may be nearly a window old, so they cannot wait for their writer's first hold.
+    if (!change.prepared_ids().empty()) checkpointer_.horizons().Hold(Version{change.began()});
     pb::CommitResponse response =
         NotNow("the archive is behind: too many writes are waiting for it");
     response.set_last_archived(Raw(checkpointer_.last_archived()));

@@ -47,6 +47,7 @@ class CommitService {
 
   Answered<CommitMethod> Commit(const pb::Change& change, const Call& call);
   Answered<CommitMethod> CommitForwarded(const pb::ForwardedCommit& forwarded, const Call& call);
+  Answered<HoldMethod> Hold(const pb::HoldRequest& request);
 
  private:
   // `vouched` says that the receipts have been checked.

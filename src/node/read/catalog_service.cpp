@@ -93,6 +93,7 @@ Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
   answer.message.set_disk_stalls(disk_.stalls());
   if (state.map_version > Version{request.known_version()}) {
     EncodeMap(state, *answer.message.mutable_map());
+    answer.message.mutable_map()->set_write_window_ms(options_.write_window / 1ms);
   } else if (!barriers_.ReachesLog()) {
     co_return Error(Code::kUnavailable, "node {} cannot reach the log in etcd", options_.address);
   }

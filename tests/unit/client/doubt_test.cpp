@@ -36,5 +36,17 @@ TEST(WriteDoubt, ExpiryTakesAnswersThatCoverTheWholeLog) {
   EXPECT_TRUE(doubt.ProvesExpired(Undecided(11, 20)));
 }
 
+TEST(WriteDoubt, ALaterRequestCountsOnlyWhileItMayCommit) {
+  bool may_commit = false;
+  WriteDoubt doubt(may_commit);
+  pb::CommitResponse answer = Undecided(3, 30);
+  answer.set_write_horizon(15);
+  *doubt.Try(Version{5}, Version{10}) = true;  // Its answer is lost.
+  *doubt.Try(Version{5}, Version{20}) = true;
+  EXPECT_FALSE(doubt.ProvesExpired(answer));
+  doubt.TurnedDown();
+  EXPECT_TRUE(doubt.ProvesExpired(answer));
+}
+
 }  // namespace
 }  // namespace upwell
