@@ -502,6 +502,25 @@ TEST(Complaints, OfOneMachineAmongManyCountIfTheyLast) {
   EXPECT_EQ(ward.taken_out, 1);
 }
 
+// Its answers come last by a little, and its observers always stall just before them.
+TEST(StalledObservers, DoNotBlameTheNodeWhoseAnswerTheyReadLate) {
+  Ward ward;
+  World& world = ward.scenario.world;
+  ward.network.host_links[ward.patient->host].latency = 1ms;
+  ward.scenario.Hold([&](const Message& m) {
+    if (m.to != ward.patient->host || !(m.Calls<ProbeMethod>() || m.Calls<PaddedProbeMethod>()))
+      return false;
+    Process* observer =
+        std::ranges::find(ward.scenario.cluster.machines, m.from, &Machine::host)->process;
+    world.After(100us, [observer] { observer->Pause(); });
+    world.After(70ms, [observer] { observer->Resume(); });
+    return false;
+  });
+  world.RunFor(8s);
+  ward.scenario.Release();
+  EXPECT_EQ(ward.taken_out, 0);
+}
+
 TEST(Quarantine, ClientsCannotEmptyTheCluster) {
   EXPECT_EQ(ClientsComplainOf(1, 1), 0);
   EXPECT_EQ(ClientsComplainOf(7, 8), 0);
