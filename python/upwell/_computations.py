@@ -121,7 +121,8 @@ def _keeping_apart(usual: Callable[..., Any]) -> Any:
         # What is persisted stays in graphs, and `_persisting` has given it the names that it needs.
         persists = any(map(_is_persisted, keys))
         names = {key: key if persists else _salted(key, salt) for key in keys}
-        held = {key for key in [*SCATTERED, *RESULTS.copy()] if key in client.futures}
+        # Other threads add to all three, and only a plain copy of the keys cannot meet that.
+        held = {key for key in [*client.futures] if key in SCATTERED or key in RESULTS}
         apart = _Apart(expr, names, salt, held)
         futures = usual(client, apart, [*names.values()], *args, **options)
         RESULTS.update({} if persists else futures)

@@ -199,6 +199,19 @@ def test_a_handle_in_a_module_of_the_users_is_seen(field, client, monkeypatch, t
         assert holds_handle(eval(f"lambda: {text}", {"own": module})) == holds
 
 
+def test_a_computation_outlasts_the_results_that_another_thread_adds(field, client, monkeypatch):
+    class Growing(dict):
+        def __iter__(self):
+            raise RuntimeError("it changed size meanwhile")
+
+        copy = keys = items = values = __iter__
+
+    lazy = dask.delayed(np.sum)(field)
+    client.compute(lazy).result()  # Which has imported the module.
+    monkeypatch.setattr("upwell._computations.RESULTS", Growing())
+    assert client.compute(lazy).result() == 16
+
+
 def test_work_that_uses_no_cluster_is_still_shared(field, client):
     calls = [client.submit(lambda text: np.size(text), "upwell") for _ in range(2)]
     assert calls[0].key == calls[1].key
