@@ -184,17 +184,41 @@ def test_an_outdated_step_of_a_late_packing_without_a_marker_is_missing(store, n
     np.testing.assert_equal(xr.open_dataset(run, published=True).late.values, [273, np.nan])
 
 
-def test_a_late_packings_step_that_got_another_time_is_written_whole(store, name, tmp_path):
+def test_a_late_packings_step_that_got_another_time_is_missing(store, name, tmp_path):
     run = upwell.import_files(day_file(tmp_path, 0, "i2", [2, 2]), store, name)
     late = run.create_array("late", (1, 2), "i2", dims=("time", "x"), fill_value=0, attrs=PACKING)
     late[0] = 2
     run.unpublish(0)
     run.append({"time": -1, "count": [4, 4]})
     assert xr.open_dataset(run).late.isnull().all()
-    with pytest.raises(ValueError, match="packed with no marker"):
-        late[0, 0] = 4
     late[0] = 4, 0
-    assert xr.open_dataset(run).late.values.tolist() == [[275, 273]]
+    run.append({"time": 9, "count": [4, 4]})
+    late[1, 0], late[1, 1] = 0, 2  # A new step still takes tiles.
+    assert xr.open_dataset(run).late.values.tolist() == [[275, 273], [273, 274]]
+
+
+@pytest.mark.parametrize("published", [0, 1])
+def test_steps_that_were_never_written_take_tiles_after_a_restart(store, name, published):
+    options = {"dims": ("time", "x"), "fill_value": 0, "attrs": PACKING}
+    array = store.create_group(name).create_array("v", (3, 2), "i2", **options)
+    for step in range(published):
+        array[step] = 2
+        array.publish(step)
+    store[name].unpublish(published)
+    for step in range(published, 3):
+        array[step, 0], array[step, 1] = 2, 2
+        store[name].publish(step)
+    assert (xr.open_dataset(store[name]).v == 274).all()
+
+
+@pytest.mark.parametrize("dtype", ["i2", "i4", "i8"])
+@pytest.mark.parametrize("factor", [np.float32(0.01), 0.01, np.int16(3)], ids=repr)
+def test_a_gap_changes_no_written_value_of_a_late_packing(store, name, dtype, factor):
+    run = with_late_packing(store, name, dtype, scale_factor=factor, add_offset=factor * 7)
+    lagging = xr.load_dataset(run).late.values
+    run["late"][2] = 0
+    whole = xr.load_dataset(run).late.values
+    assert lagging[:2].tolist() == whole[:2].tolist() and np.isnan(lagging[2])
 
 
 def test_no_copy_or_statistic_takes_a_late_packings_gaps_for_values(store, name, tmp_path):

@@ -19,7 +19,7 @@ from upwell import _native, _reading
 from upwell._array import Array
 from upwell._casting import cast_exactly
 from upwell._cells import ranges
-from upwell._files.packing import unpacked
+from upwell._files.packing import FACTORS, unpacked
 from upwell._fills import fill_means_missing
 from upwell._guarding import MAX_LIVE_READS, Guard, one_version, tick
 from upwell._indexing import Plan, Planner, plan_numpy, plan_outer, plan_points
@@ -329,6 +329,10 @@ class FloatCounts(BlankedCells):
         self.dtype = np.promote_types(cells.dtype, np.float32)
         signless = {key: value for key, value in attrs.items() if key not in self._sign}
         self.attrs = ranges.for_floats(attrs, cells.dtype, signless, self.dtype)
+        # xarray chooses the type of the values by those of the counts and of the factors.
+        values = unpacked(attrs, np.zeros(1, cells.dtype)).dtype
+        factor = values if values.kind == "f" else np.dtype(float)
+        self.attrs |= {key: np.asarray(attrs[key], factor)[()] for key in attrs.keys() & FACTORS}
 
     def __getitem__(self, key: Key) -> NDArray[Any]:
         info = self.handle._native.refresh()  # Some may have been written since.

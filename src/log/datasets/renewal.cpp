@@ -98,7 +98,8 @@ Status CheckLeavesNoGap(const ArrayEntry& array, int axis, const RangeSet& renew
   return {};
 }
 
-// The same holds for a step that an earlier commit has emptied, to give it another time.
+// The same holds for a step that an earlier commit has emptied, to give it another time. A late
+// variable's looks just like one that its run has added, which ranks may write in tiles.
 Status CheckRefillsWhole(const Catalog& before, const Catalog& after, const CommittedWrite& write) {
   std::set<ArrayId> seen;
   for (const CommittedWrite::Part& part : write.parts) {
@@ -106,14 +107,12 @@ Status CheckRefillsWhole(const Catalog& before, const Catalog& after, const Comm
     if (old == nullptr || part.clears()) continue;
     const StepMarks& marks = (*old)->steps;
     const int axis = part.array->layout->order_dim;
-    if (marks.withdrawals.empty() || !marks.unwritten.Touches(part.box[axis]) ||
+    if (marks.late || marks.withdrawals.empty() || !marks.unwritten.Touches(part.box[axis]) ||
         !seen.insert(part.array->id()).second) {
       continue;
     }
     const RangeSet since(marks.withdrawals.begin()->first, kMaxExtent);
-    // A late variable's emptied step stays withdrawn. Any other was never written.
-    const RangeSet untaken = marks.late ? RangeSet() : WithdrawnSteps(**old);
-    const RangeSet emptied = (marks.unwritten & since) - (*old)->published - untaken;
+    const RangeSet emptied = (marks.unwritten & since) - (*old)->published - WithdrawnSteps(**old);
     UPWELL_TRY(CheckLeavesNoGap(*after.Find(part.array->id()), axis, emptied, write));
   }
   return {};
@@ -162,7 +161,10 @@ Result<Renewal> Renewal::Of(const LogState& state, const Catalog& after, const p
   renewal.steps_ = std::move(plan);
   for (const auto& [place, own] : renewal.steps_) {
     if (state.level < Level::kRelease08 || own.renewed.empty() || own.is_label) continue;
-    UPWELL_TRY(CheckLeavesNoGap(*after.Find(place.first), place.second, own.renewed, write));
+    const ArrayEntry& old = *state.catalog->Find(place.first);
+    const bool is_ordered = place.second == old.layout->order_dim;
+    const RangeSet emptied = own.renewed - (is_ordered ? old.steps.unwritten : RangeSet());
+    UPWELL_TRY(CheckLeavesNoGap(*after.Find(place.first), place.second, emptied, write));
   }
   if (state.level >= Level::kRelease08 &&
       std::ranges::none_of(change.edits(), &pb::Edit::has_history)) {
