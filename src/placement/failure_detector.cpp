@@ -32,6 +32,12 @@ constexpr int kSlowSyncTimeouts = 4;
 constexpr int kArchivePatience = 4;
 constexpr std::size_t kArchiveWitnesses = 3;
 
+// Its writes also wait for cores. The disk itself is well if it finishes other syncs meanwhile.
+bool LagsForLoad(const pb::HeartbeatRequest& vitals) {
+  return (vitals.loop_is_busy() || vitals.link_is_full() || vitals.meets_queues()) &&
+         vitals.disk_sync_ns() > 0 && 2 * vitals.disk_sync_ns() < vitals.disk_lag_ns();
+}
+
 std::set<MemberId> Seated(const LogState& state) {
   std::set<MemberId> seated;
   for (const ShardEntry& shard : state.shards) {
@@ -70,9 +76,9 @@ void FailureDetector::SilentSince(MemberId member, MonotonicTime since) {
 bool FailureDetector::DiskIsBad(const Record& record, MonotonicTime now) const {
   const bool in_company = lagged_at_.size() > 1 && !Sabotaged("blame-loaded-disk");
   const bool most_lag = in_company && 2 * lagged_at_.size() > records_.size();
-  const int timeouts = most_lag     ? kSlowDiskTimeoutsAmongMost
-                       : in_company ? kSlowDiskTimeoutsInCompany
-                                    : kSlowDiskTimeouts;
+  const int timeouts = most_lag                                   ? kSlowDiskTimeoutsAmongMost
+                       : in_company || LagsForLoad(record.vitals) ? kSlowDiskTimeoutsInCompany
+                                                                  : kSlowDiskTimeouts;
   const bool has_stand_ins = !most_lag || records_.size() >= lagged_at_.size() + kFewestCopies;
   return record.vitals.disk_failed() || slow_disks_.contains(MemberId{record.vitals.member()}) ||
          (has_stand_ins &&

@@ -12,6 +12,12 @@ namespace {
 // A node that is out has no load that would explain so long a silence.
 constexpr int kTimeoutsUntilDead = 4;
 
+// Where all hosts stall, the longest of many chance spells is a few times the usual one.
+constexpr int kProofPerUsualSpell = 4;
+constexpr int kMostPatiences = 4;
+// A spell of a second is forgotten in a minute.
+constexpr int kMemoryPerSpell = 60;
+
 bool HasDied(const Evidence& evidence, NodeId node, Duration timeout) {
   return evidence.Count(node, pb::Sighting::CRASHED) >= kObserversToAgree ||
          evidence.SilentFor(node) > kTimeoutsUntilDead * timeout;
@@ -70,6 +76,17 @@ bool Quarantine::MayReturn(Case& record, MonotonicTime now) const {
   return record.sick_for == 0ns || Sabotaged("release-sick-node");
 }
 
+Duration Quarantine::ProofTime(const LogState& state, Duration patience) const {
+  std::vector<Duration> spells;
+  for (const auto& [id, record] : cases_) {
+    if (state.InGoodStanding(record.member)) spells.push_back(record.worst);
+  }
+  if (spells.empty() || Sabotaged("convict-by-chance")) return patience;
+  const auto usual = spells.begin() + (std::ssize(spells) - 1) / 2;
+  std::ranges::nth_element(spells, usual);
+  return std::clamp(kProofPerUsualSpell * *usual, patience, kMostPatiences * patience);
+}
+
 std::vector<pb::Quarantine> Quarantine::Review(const LogState& state, const Evidence& evidence,
                                                const std::set<NodeId>& usable, Duration patience,
                                                MonotonicTime now) {
@@ -78,6 +95,7 @@ std::vector<pb::Quarantine> Quarantine::Review(const LogState& state, const Evid
   // A slow node is better than none, and may have the last copy of a write.
   const bool all_needed = (evidence.AnyLacksPieces() || !CanTakeWrites(state, usable)) &&
                           !Sabotaged("keep-needed-node-out");
+  const Duration proof = ProofTime(state, patience);
   std::vector<pb::Quarantine> verdicts;
   const auto decide = [&](NodeId id, const char* reason) {
     // The committer expels that member, so it must be one that the log still counts on.
@@ -98,11 +116,12 @@ std::vector<pb::Quarantine> Quarantine::Review(const LogState& state, const Evid
     const bool sick =
         is_out ? evidence.Count(id, pb::Sighting::LATE) >= kObserversToAgree : symptom != nullptr;
     if (is_out || evidence.IsHeard(id))
-      record.sick_for = std::clamp(record.sick_for + (sick ? passed : -passed / 2), 0ns, patience);
+      record.sick_for = std::clamp(record.sick_for + (sick ? passed : -passed / 2), 0ns, proof);
+    record.worst = std::max(record.sick_for, record.worst - passed / kMemoryPerSpell);
     if (is_out && (MayReturn(record, now) || all_needed || node.drained)) decide(id, "");
     record.is_out = is_out;
     // One at a time, since each verdict changes who can be spared.
-    if (symptom != nullptr && record.sick_for == patience && verdicts.empty() && !all_needed &&
+    if (symptom != nullptr && record.sick_for == proof && verdicts.empty() && !all_needed &&
         CanBeSpared(state, evidence, id, usable, timeout_)) {
       decide(id, symptom);
     }

@@ -521,6 +521,39 @@ TEST(StalledObservers, DoNotBlameTheNodeWhoseAnswerTheyReadLate) {
   EXPECT_EQ(ward.taken_out, 0);
 }
 
+// As on a host that takes a quarter of the time for others.
+Task<> StallByChance(Process& process, std::uint64_t seed) {
+  const absl::Cleanup resume = [&process] { process.Resume(); };
+  for (Dice dice(seed);;) {
+    co_await Sleep(dice.Between({0ms, 900ms}));
+    process.Pause();
+    co_await Sleep(dice.Between({0ms, 300ms}));
+    process.Resume();
+  }
+}
+
+TEST(NoisyHosts, RarelyLoseANodeByChanceButStillOneThatIsSlow) {
+  const auto convicts = [](const pb::Record& r) { return !r.quarantine().reason().empty(); };
+  int by_chance = 0;
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Scenario scenario(Scenario::Nodes(24), seed);
+    Scope faults;
+    for (Machine& machine : scenario.cluster.machines)
+      faults.Spawn(StallByChance(*machine.process, 100 * seed + machine.index));
+    scenario.world.RunFor(15s);  // In which the committer learns what is usual.
+    for (int i = 0; i < 20; ++i) {
+      if (!scenario.LogsWithin(5s, convicts)) continue;
+      ++by_chance;
+      scenario.world.RunFor(1s);
+    }
+    scenario.world.network().host_links[scenario.cluster.machines[5].host].latency = 300ms;
+    scenario.world.RunFor(20s);
+    const auto status = scenario.world.Run(GetStatus(scenario.testbed.client));
+    EXPECT_EQ(status->nodes.at(5).shards_owned, 0) << seed;
+  }
+  EXPECT_LT(by_chance, 6);
+}
+
 TEST(Quarantine, ClientsCannotEmptyTheCluster) {
   EXPECT_EQ(ClientsComplainOf(1, 1), 0);
   EXPECT_EQ(ClientsComplainOf(7, 8), 0);

@@ -131,7 +131,7 @@ class DetectorTest : public ::testing::Test {
   std::vector<MemberId> Pass(Duration time, int heard) {
     for (const MonotonicTime end = now + time; now < end; now += 50ms) {
       for (int i = 0; i < heard; ++i) {
-        pb::HeartbeatRequest heartbeat;
+        pb::HeartbeatRequest heartbeat = i == 4 ? last_vitals : pb::HeartbeatRequest();
         heartbeat.set_member(Raw(members[i]));
         for (int silent = heard; silent < 5; ++silent) {
           pb::Sighting& sighting = *heartbeat.add_sightings();
@@ -151,6 +151,7 @@ class DetectorTest : public ::testing::Test {
   TestLog log{4};
   std::vector<MemberId> members;
   pb::Sighting::Finding finding = pb::Sighting::SILENT;  // What the others say of the silent.
+  pb::HeartbeatRequest last_vitals;                      // Of the fifth member.
   MonotonicTime now;
   AdaptiveTimeout adaptive{1s};
   FailureDetector detector{1s, adaptive, now};
@@ -159,6 +160,23 @@ class DetectorTest : public ::testing::Test {
 TEST_F(DetectorTest, ExpelsASilentMemberAfterTheTimeout) {
   EXPECT_TRUE(Pass(950ms, 4).empty());
   EXPECT_EQ(Pass(200ms, 4), std::vector{members[4]});
+}
+
+TEST_F(DetectorTest, BearsWithTheWritesOfAStarvedNodeWhileItsDiskFinishesOtherSyncs) {
+  const auto is_usable = [&](Duration lag, Duration sync, bool is_starved) {
+    last_vitals.set_disk_lag_ns(lag.count());
+    last_vitals.set_disk_sync_ns(sync.count());
+    last_vitals.set_meets_queues(is_starved);
+    Pass(100ms, 5);
+    const bool usable = detector.Usable(log.state(), now).contains(NodeId{5});
+    last_vitals.Clear();
+    Pass(20s, 5);
+    return usable;
+  };
+  EXPECT_TRUE(is_usable(3s, 200ms, /*is_starved=*/true));
+  EXPECT_FALSE(is_usable(3s, 3s, /*is_starved=*/true));
+  EXPECT_FALSE(is_usable(11s, 200ms, /*is_starved=*/true));
+  EXPECT_FALSE(is_usable(3s, 200ms, /*is_starved=*/false));
 }
 
 TEST_F(DetectorTest, TakesARelaysWordForABusyMemberThatItHasYetToHear) {
