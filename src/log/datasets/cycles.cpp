@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "base/limits.h"
 #include "base/status.h"
@@ -139,6 +140,68 @@ void SortOldestFirst(std::vector<CycleInfo>& cycles) {
   std::ranges::sort(cycles, {}, [](const CycleInfo& one) { return std::tie(one.order, one.name); });
 }
 
+struct NestSteps {
+  std::int64_t own = 0;
+  std::int64_t of_run = 0;  // Of the nearest run above it.
+};
+
+// How many steps have been published in each run that lies below another, by its path in the cycle.
+std::map<std::string, NestSteps> NestsOf(const Catalog& catalog, const std::string& cycle) {
+  if (!catalog.groups.contains(cycle)) return {};
+  const CatalogTree tree(catalog);
+  std::map<std::string, std::int64_t> counts;
+  const auto runs = Publication::Of(catalog, cycle, Cover(tree).StepsDimOf(cycle)).ByRun();
+  for (const auto& [name, run] : runs) {
+    if (run.has_variables()) counts[name] = run.steps().CountIn(0, kMaxExtent);
+  }
+  std::map<std::string, NestSteps> nests;
+  for (const auto& [name, count] : counts) {
+    std::string above = ParentOf(name);
+    while (!above.empty() && !counts.contains(above)) above = ParentOf(above);
+    if (!above.empty() && name.size() > cycle.size())
+      nests[name.substr(cycle.size())] = {count, counts.at(above)};
+  }
+  return nests;
+}
+
+// The newest finished cycles before it, as many as the group keeps and at least one.
+std::vector<std::string> Forerunners(const Catalog& catalog, const std::string& cycle,
+                                     const CycleRule& rule) {
+  const std::string group = ParentOf(cycle);
+  const auto own = OrderOfCycle(ChildName(cycle), rule.format);
+  std::vector<CycleInfo> cycles;
+  for (const std::string& child : ChildrenOf(catalog, group))
+    AddCycle(child, AttributesOfChild(catalog, child), rule, cycles);
+  SortOldestFirst(cycles);
+  const std::int64_t kept = DeclarationsIn(*catalog.groups.at(group)).retained_cycles;
+  std::vector<std::string> names;
+  for (const CycleInfo& one : cycles | std::views::reverse) {
+    if (one.finished && one.order < own && (names.empty() || std::ssize(names) < kept))
+      names.push_back(fmt::format("{}/{}", group, one.name));
+  }
+  return names;
+}
+
+// The log knows no times, and a nest may be meant to end before its run. So the cycles that this
+// one would replace say how many steps a finer nest has. See journal/finer-nests-in-cycles.md.
+bool HasWholeNests(const Catalog& catalog, const std::string& cycle, const CycleRule& rule) {
+  const auto nests = NestsOf(catalog, cycle);
+  if (nests.empty()) return true;
+  for (const std::string& older : Forerunners(catalog, cycle, rule)) {
+    for (const auto& [path, was] : NestsOf(catalog, older)) {
+      const auto now = nests.find(path);
+      // One with too few steps is a member that the rule's count can spare.
+      if (was.own <= was.of_run || now == nests.end() || now->second.own < rule.steps) continue;
+      // An older run may have gone on for longer than the rule asks.
+      const __int128 due = was.of_run <= rule.steps
+                               ? was.own
+                               : 1 + __int128{was.own - 1} * (rule.steps - 1) / (was.of_run - 1);
+      if (now->second.own < due) return false;
+    }
+  }
+  return true;
+}
+
 std::vector<std::string> OlderThanKept(const std::vector<CycleInfo>& cycles, std::int64_t kept) {
   // "run7" and "run07" are as old as each other, and count once.
   std::set<std::vector<std::int64_t>> finished;
@@ -211,7 +274,10 @@ Result<std::set<std::string>> NoteFinishedCycles(CatalogDraft& draft,
   for (const auto& [cycle, rule] : CyclesToJudge(draft, declaring, regrouped)) {
     std::string finish = FinishOf(draft.now(), cycle);
     if (finish != kFinishedByCall) {
-      const std::string judged = has_all_steps(draft.now(), cycle, rule) ? kFinishedBySteps : "";
+      const bool is_whole =
+          has_all_steps(draft.now(), cycle, rule) &&
+          (draft.state().level < Level::kRelease08 || HasWholeNests(draft.now(), cycle, rule));
+      const std::string judged = is_whole ? kFinishedBySteps : "";
       if (std::exchange(finish, judged) != judged) UPWELL_TRY(SetFinish(draft, cycle, judged));
     }
     // Cycles that move with their group have not been finished anew.
