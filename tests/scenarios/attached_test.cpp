@@ -16,6 +16,8 @@ namespace upwell::sim {
 namespace {
 
 using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
 
 // An array of letters, in chunks of four.
 class Attached : public testing::Test {
@@ -142,6 +144,24 @@ TEST_F(Attached, ASourceThatDoesNotAnswerHoldsUpNoFlush) {
   ForgetAll();
   sources.conditions.away = false;
   EXPECT_EQ(Read(0, 6), "aXcdef");
+}
+
+TEST_F(Attached, ASourceThatHasComeBackIsNotListedAsLost) {
+  sources.mounted = false;
+  EXPECT_THAT(Read(0, 6), HasSubstr("has gone"));
+  EXPECT_THAT(*world.Run(FindLosses(client, LossAction::kList)), Not(IsEmpty()));
+  sources.mounted = true;
+  EXPECT_THAT(*world.Run(FindLosses(client, LossAction::kList)), IsEmpty());
+}
+
+TEST_F(Attached, EvictionCoversAChunkWhoseSourceWasAwayJustBefore) {
+  sources.mounted = false;
+  EXPECT_THAT(Read(0, 4), HasSubstr("has gone"));
+  sources.mounted = true;
+  EXPECT_EQ(Read(0, 4), "abcd");
+  sources.Put("/data/abc", "xyz");
+  ASSERT_TRUE(world.Run(Evict(client, true)).ok());
+  EXPECT_THAT(Read(0, 4), HasSubstr("/data/abc has changed"));
 }
 
 TEST_F(Attached, AChangedFileFailsOnlyItsOwnChunks) {

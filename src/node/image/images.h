@@ -81,6 +81,9 @@ class Images {
   Signal& new_loss() { return new_loss_; }
   // By the present and by every snapshot. A loss that it meets joins `losses`.
   Task<bool> IsReadable(LayoutPtr layout, ChunkKey chunk);
+  // Takes the shard's chunks whose attached files are back out of `losses`. In each array it stops
+  // at the first that is still lost, and leaves the others to their periodic checks.
+  Task<> RecheckSources(ShardId shard);
 
   Salvager& salvager() { return salvager_; }
   SourceTier& sources() { return sources_; }

@@ -74,6 +74,7 @@ Task<Result<pb::LossesResponse>> LossService::Act(pb::LossesRequest request) {
   if (action == pb::LossesRequest::REPAIR) UPWELL_CO_TRY(co_await Repair(shard));
   UPWELL_CO_TRY(co_await mender_.Refresh(shard));
   if (action == pb::LossesRequest::ACCEPT) UPWELL_CO_TRY(co_await mender_.GiveUp(shard));
+  co_await images_.RecheckSources(shard);
   co_await damage_.Review(shard);
   Status examined = (co_await doctor_.Examine(shard)).status();
   if (examined.ok() && shard == ShardId{}) examined = co_await manifests_.Examine();

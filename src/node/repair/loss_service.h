@@ -17,7 +17,7 @@ namespace upwell {
 class LossService {
  public:
   LossService(const LogView& log, const GuardedArchive& archive, Barriers& barriers,
-              const PieceStore& pieces, const Images& images, Scrubber& scrubber, Rescuer& rescuer,
+              const PieceStore& pieces, Images& images, Scrubber& scrubber, Rescuer& rescuer,
               Mender& mender, IndexDoctor& doctor, ManifestKeeper& manifests, DamageList& damage)
       : log_(log),
         archive_(archive),
@@ -54,7 +54,7 @@ class LossService {
   const GuardedArchive& archive_;
   Barriers& barriers_;
   const PieceStore& pieces_;
-  const Images& images_;
+  Images& images_;
   Scrubber& scrubber_;
   Rescuer& rescuer_;
   Mender& mender_;

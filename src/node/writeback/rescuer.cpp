@@ -25,8 +25,12 @@ Rescuer::Rescuer(const LogView& log, const NodeOptions& options, Runtime& /*runt
       roots_(roots),
       parity_(log, options, roots, counters, tiers) {
   roots.AddToEachWriteBack(std::bind_front(&Rescuer::AddCopies, this));
+  // A copy of attached cells has no version. It is never archived, so to keep it would mend
+  // nothing.
   tiers.disk().Protect([this](const ChunkKey& chunk) {
-    return HasCase(chunk) || log_.state().damaged.contains({chunk, Version{}, LostPiece::kImage});
+    return HasCase(chunk) ||
+           (log_.state().damaged.contains({chunk, Version{}, LostPiece::kImage}) &&
+            tiers_.disk().VersionOf(chunk) != Version{});
   });
 }
 
