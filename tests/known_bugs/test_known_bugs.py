@@ -21,14 +21,7 @@ FIXED = {
     "writes_of_many_chunks_pass_the_memory_bound",
 }
 OPEN = pytest.mark.xfail(raises=AssertionError, reason="see docs/known-issues.md")
-MARKS = dict.fromkeys(FIXED, ()) | {
-    # See journal/testers/changed-tests-0.8.0.md.
-    "full_archive_is_not_freed_behind_a_backlog": pytest.mark.xfail(
-        raises=(AssertionError, subprocess.CalledProcessError),
-        reason="on a busy machine, its set-up fails too",
-    )
-}
-CASES = [pytest.param(s, id=s.stem, marks=MARKS.get(s.stem, OPEN)) for s in SCRIPTS]
+CASES = [pytest.param(s, id=s.stem, marks=() if s.stem in FIXED else OPEN) for s in SCRIPTS]
 
 
 @pytest.mark.timeout(900)
