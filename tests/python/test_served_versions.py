@@ -70,12 +70,7 @@ def test_no_address_ever_gives_two_values_of_a_cell(server, store, name, seed):
         elif move == "grow":
             run.resize(time={"time": [100 * value]})
         else:
-            try:
-                getattr(run, move)(step)
-            except ValueError as error:
-                assert "between two calls of unpublish" in str(error)
-                run.unpublish(step, keep_cells=True)
-                run.publish(step)
+            getattr(run, move)(step)
         now = {
             server.current(f"{view}/zarr/{name}").removesuffix(f"/zarr/{name}")
             for view in ("", "/published")

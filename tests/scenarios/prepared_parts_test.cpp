@@ -49,16 +49,18 @@ TEST(PreparedParts, DoNotCommitOnceBothOfTheirNodesAreGone) {
 }
 
 TEST(PreparedParts, AreRefusedOnceTheHorizonHasPassedThem) {
-  NodeOptions options = Scenario::Nodes(3);
-  options.write_window = 2s;
-  Scenario scenario(options);
-  User& writer = scenario.AddUser("writer");
-  const Status status = scenario.Await(Scenario::Start(
-      writer,
-      scenario.testbed.witness.Write(*writer.client, {{&scenario.array, scenario.whole_step}}, {},
-                                     InParts{.pause = 8s})));
-  EXPECT_EQ(status.code(), Code::kTimedOut) << status.message();
-  EXPECT_EQ(scenario.Finish(), "");
+  for (const Duration pause : {3s, 5s, 8s}) {
+    NodeOptions options = Scenario::Nodes(3);
+    options.write_window = 2s;
+    Scenario scenario(options);
+    User& writer = scenario.AddUser("writer");
+    const Status status = scenario.Await(Scenario::Start(
+        writer,
+        scenario.testbed.witness.Write(*writer.client, {{&scenario.array, scenario.whole_step}}, {},
+                                       InParts{.pause = pause})));
+    EXPECT_EQ(status.code(), Code::kTimedOut) << Seconds(pause) << " s: " << status.message();
+    EXPECT_EQ(scenario.Finish(), "");
+  }
 }
 
 TEST(PreparedParts, TheirHoldDoesNotKeepALateCommitAlive) {
