@@ -51,7 +51,8 @@ Task<> SourceTier::Forget() {
 
 Task<Result<Bytes>> SourceTier::FetchShared(AttachedArray array, ChunkKey chunk) {
   if (const auto found = landing_.find(chunk); found != landing_.end()) co_return found->second;
-  co_return co_await fetches_.Run(chunk, [=, this] { return FetchTimed(array, chunk); });
+  co_return co_await fetches_.Run({chunk, times_forgotten_},
+                                  [=, this] { return FetchTimed(array, chunk); });
 }
 
 Task<Result<Bytes>> SourceTier::FetchTimed(AttachedArray array, ChunkKey chunk) {

@@ -33,7 +33,8 @@ class SourceTier {
   Runtime& runtime_;
   TierManager& tiers_;
   SourceReader reader_;
-  SingleFlight<ChunkKey, Result<Bytes>> fetches_;
+  SingleFlight<std::pair<ChunkKey, std::uint64_t>, Result<Bytes>>
+      fetches_;                        // By `times_forgotten_`.
   std::map<ChunkKey, Bytes> landing_;  // Cells on their way to the disk.
   std::uint64_t times_forgotten_ = 0;
   std::int64_t& disk_read_bytes_;

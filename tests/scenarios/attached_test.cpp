@@ -164,6 +164,43 @@ TEST_F(Attached, EvictionCoversAChunkWhoseSourceWasAwayJustBefore) {
   EXPECT_THAT(Read(0, 4), HasSubstr("/data/abc has changed"));
 }
 
+TEST_F(Attached, EvictionCoversAChunkThatIsStillLoading) {
+  sources.conditions.latency = {3s, 3s};
+  User& user = scenario.AddUser("reader");
+  const auto read = [&]() -> Task<Status> {
+    UPWELL_CO_LET(own, co_await OpenArray(*user.client, "a"));
+    const Box box{{0, 3}};
+    std::array<std::byte, 3> cells{};
+    co_return (co_await upwell::Read(*user.client, *own, {&box, 1}, cells)).status();
+  };
+  const Future<Status> early = Scenario::Start(user, read());
+  world.RunFor(3100ms);
+  sources.conditions = {};
+  sources.Put("/data/abc", "xyz");
+  ASSERT_TRUE(world.Run(Evict(client, true)).ok());
+  EXPECT_THAT(Read(0, 3), HasSubstr("/data/abc has changed"));
+  std::ignore = scenario.Await(early);
+  EXPECT_THAT(Read(0, 3), HasSubstr("/data/abc has changed"));
+}
+
+TEST_F(Attached, EvictionCoversANodeThatIsLate) {
+  Dice dice(1);
+  for (int turn = 0; turn < 60; ++turn, world.RunFor(20s)) {
+    sources.Put("/data/abc", "abc");
+    ASSERT_TRUE(world.Run(Evict(client, true)).ok());
+    Process& late = *dice.Pick(scenario.cluster.machines).process;
+    late.SlowDown(dice.OneOf({300, 1000, 3000}));
+    EXPECT_EQ(Read(0, 3), "abc");
+    world.RunFor(dice.Between({0s, 100ms}));
+    sources.Put("/data/abc", "xyz");
+    world.RunFor(dice.Between({0s, 300ms}));
+    ASSERT_TRUE(world.Run(Evict(client, true)).ok());
+    late.SlowDown(1);
+    world.RunFor(dice.Between({0s, 100ms}));
+    EXPECT_THAT(Read(0, 3), HasSubstr("/data/abc has changed")) << turn;
+  }
+}
+
 TEST_F(Attached, AChangedFileFailsOnlyItsOwnChunks) {
   sources.Put("/data/abc", "xyz");
   EXPECT_THAT(Read(0, 6), HasSubstr("/data/abc has changed"));

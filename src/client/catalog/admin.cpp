@@ -10,6 +10,7 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kNodesAtOnce = 64;
+constexpr int kMostEvictionRounds = 3;
 constexpr Duration kStatusLimit = 2s;
 
 // One round may reach only a node that is behind, so the committer is asked as well.
@@ -199,11 +200,19 @@ Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request
 
 Task<Status> Evict(Client& client, bool disk) {
   UPWELL_CO_TRY(co_await PresentMap(client));
-  const std::vector<NodeId> nodes = client.Contacts();
   pb::EvictRequest request;
   request.set_disk(disk);
-  co_return co_await ForEach(nodes.size(), kNodesAtOnce,
-                             [&](std::size_t i) { return EvictNode(client, nodes[i], request); });
+  // A node that has been emptied may copy from one that has not, so it takes two rounds. One that
+  // leaves and returns meanwhile is passed over, which takes a third.
+  for (int round = 1;; ++round) {
+    const std::uint64_t map_version = client.view().map()->version();
+    const std::vector<NodeId> nodes = client.Contacts();
+    UPWELL_CO_TRY(co_await ForEach(nodes.size(), kNodesAtOnce, [&](std::size_t i) {
+      return EvictNode(client, nodes[i], request);
+    }));
+    const bool is_settled = round > 1 && client.view().map()->version() == map_version;
+    if (is_settled || round == kMostEvictionRounds) co_return Status();
+  }
 }
 
 Task<Result<ClusterStatus>> GetStatus(Client& client) {

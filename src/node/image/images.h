@@ -60,6 +60,10 @@ class Images {
   // Caches an image that was the chunk's newest at `at`, if no commit since can have been missed.
   void Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at, bool prefetched);
 
+  // No load that is under way will be cached, or shared with a later one.
+  void DisownLoads() { ++generation_; }
+  std::uint64_t generation() const { return generation_; }
+
   // See `Prefetcher::Loader`.
   Task<std::optional<Tier>> Prefetch(
       upwell::Prefetch prefetch, std::function<bool()> wanted = [] { return true; });
@@ -119,7 +123,8 @@ class Images {
   Assembler assembler_;
   Salvager salvager_;
   Excerpter excerpter_;
-  SingleFlight<std::pair<ChunkKey, Version>, Result<Loaded>> builds_;
+  std::uint64_t generation_ = 0;
+  SingleFlight<std::tuple<ChunkKey, Version, std::uint64_t>, Result<Loaded>> builds_;
   std::int64_t& prefetch_bytes_;
   Semaphore rechecks_;
   Signal new_loss_;

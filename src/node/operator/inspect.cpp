@@ -90,6 +90,7 @@ Answered<EvictMethod> Inspector::Evict(const pb::EvictRequest& request) {
     // The index stays in memory too.
     co_await tiers_.disk().DropIf([](const ChunkKey& chunk) { return !PageCopies::IsPage(chunk); });
   }
+  images_.DisownLoads();
   tiers_.memory().DropIf([](const ChunkKey& /*chunk*/) { return true; });
   co_await tiers_.memory().AwaitDrops();
   co_return answer;
