@@ -346,7 +346,10 @@ Task<bool> DiskCache::State::Resize(std::int64_t capacity_bytes) {
       if (const Entry* entry = Find(chunk)) outside_bytes += CeilToSector(entry->block.size_bytes);
     }
     const std::int64_t more_bytes = std::max(outside_bytes, (capacity - capacity_bytes) / 4);
-    SetLimits(std::min(capacity + more_bytes, old_capacity), outside);
+    // The file would grow into any more, which may be the journal's. A new cache starts with all.
+    const std::int64_t held_bytes =
+        CeilToSector(files.blocks_bytes()) + CacheFiles::LimitsFor(old_capacity).listing_bytes;
+    SetLimits(std::min({capacity + more_bytes, old_capacity, held_bytes}), outside);
     outside = co_await Vacate();
   }
   co_await files.SetLimits(limits);

@@ -145,6 +145,20 @@ TEST(DiskCache, ShrinksNoFurtherThanItsLastCopiesAllow) {
   }
 }
 
+TEST(DiskCache, ThatCannotShrinkAfterARestartDoesNotGrow) {
+  CacheRig rig(1, kMiB);
+  for (int step = 0; step < 2; ++step) ASSERT_TRUE(rig.Put(step, 480 * kKiB));
+  rig.world.RunFor(5s);
+  rig.Stop();
+  rig.Restart(2 * kMiB);
+  rig.cache->Protect([](const ChunkKey& chunk) { return chunk.step < 2; });
+  rig.world.Run(rig.cache->SetCapacity(900 * kKiB));
+  for (int step = 2; step < 20; ++step) rig.Put(step, 50'000);
+  EXPECT_LE(rig.disk.used_bytes(), kMiB + 64 * kKiB);
+  for (int step = 0; step < 2; ++step) rig.world.Run(rig.Check(Chunk(1, step)));
+  EXPECT_EQ(rig.right, 2U);
+}
+
 TEST(DiskCache, GivesTheRightBytesOrNoneWhileEverythingRaces) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     SCOPED_TRACE(seed);
