@@ -1,6 +1,7 @@
 // Machines fail and return amid a step of many ranks. A rank that goes on alone has to greet every
 // member of its tile and the committer, and thousands of those handshakes stall the cluster.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -191,6 +192,20 @@ TEST_P(NoRankGoesAlone, WhenAMachineFailsWhileEtcdStalls) {
   step.Finish();
 }
 
+// See journal/bugs/sick-combiner-blames-its-peers.md.
+TEST_P(NoRankGoesAlone, WhenOnlyItsCombinerCannotStage) {
+  RanksAtWork step(GetParam());
+  const std::string host = step.Combiner().host;
+  step.Hold([&](const Message& m) {
+    return m.from == host && m.to != host && m.Calls<ForwardedStageMethod>();
+  });
+  step.BeginStep();
+  const Duration took = step.EndStep();
+  EXPECT_LT(took, 7s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 4s), "took");
+  step.Finish();
+}
+
 TEST_P(NoRankGoesAlone, WhenTwoMembersCannotReachEachOther) {
   RanksAtWork step(GetParam());
   std::int64_t column = 0;
@@ -254,6 +269,22 @@ TEST(TwoOf64Machines, CostAStepLittleMoreThanOneThoughTheCommitterIsAmongThem) {
   }
 }
 
+// Its node registers again at once, and a commit needs the bookmarks of all three that work.
+TEST(DiskThatGivesErrors, HoldsUpNoStepForLongAmongThreeMachinesWithThreeCopies) {
+  for (const bool of_committer : {false, true}) {
+    RanksAtWork step(/*is_collective=*/false, 1, /*nodes=*/3, /*copies=*/3);
+    Scenario& scenario = step.scenario;
+    SimDisk& disk = (of_committer ? scenario.Committer() : step.Combiner()).disk;
+    disk.conditions.write_error_chance = 1;
+    for (int i = 0; i < 20; ++i, scenario.world.RunFor(300ms)) {
+      step.BeginStep();
+      EXPECT_LT(step.EndStep(), 2s) << of_committer;
+    }
+    disk.conditions = {};
+    EXPECT_EQ(scenario.Finish(), "");
+  }
+}
+
 TEST(DiskThatSyncsSlowly, IsNamedAndOutOfTheWayWithinTenSecondsUntilItIsWell) {
   for (const bool of_committer : {false, true}) {
     RanksAtWork step(/*is_collective=*/false);
@@ -285,7 +316,7 @@ TEST(DiskThatSyncsSlowly, IsSparedIfItSoonRecoversOrAllAreSlow) {
   SimDisk& disk = step.Combiner().disk;
   for (int i = 0; i < 5; ++i) {
     disk.conditions.sync_delay = 1500ms;
-    scenario.world.RunFor(2s);
+    scenario.world.RunFor(2500ms);
     disk.conditions = {};
     scenario.world.RunFor(2s);
   }

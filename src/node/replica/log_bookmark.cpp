@@ -31,8 +31,10 @@ constexpr Duration kGapBetweenWrites = 2ms;
 // The log gets a batch about once a second.
 constexpr Duration kSyncMemory = 2s;
 constexpr Duration kNoteTimeout = 10s;
-// A disk that has failed or hung for this long counts as a machine that is down.
+// A disk that has hung for this long counts as a machine that is down.
 constexpr Duration kStuckAfter = kNoteTimeout / 2;
+// So does one that has failed this many saves in a row. It is not merely slow.
+constexpr int kStuckAfterFailures = 8;
 
 struct StoredPlace {
   std::uint64_t checksum;
@@ -214,6 +216,7 @@ Task<> LogBookmark::Follow(Track& track) {
     track.trying_since = std::min(track.trying_since, Now());
     // The journal reports a disk that fails.
     const bool failing = !(co_await (this->*track.save)(place)).ok();
+    track.failures = failing ? std::min(track.failures + 1, kStuckAfterFailures) : 0;
     if (!failing) {
       track.saved_batch = place.batch;
       track.trying_since = kNever;
@@ -287,7 +290,9 @@ bool LogBookmark::IsApart(MemberId member, std::span<const MemberId> others,
   });
 }
 
-bool LogBookmark::IsStuck() const { return synced_.trying_since < Now() - kStuckAfter; }
+bool LogBookmark::IsStuck() const {
+  return synced_.trying_since < Now() - kStuckAfter || synced_.failures == kStuckAfterFailures;
+}
 
 bool LogBookmark::IsAwaited(MemberId member, const Backing* backing) const {
   return backing == nullptr || backing->is_awaited(log_.state().members.at(member).node);

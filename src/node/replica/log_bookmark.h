@@ -85,6 +85,7 @@ class LogBookmark {
     std::uint64_t saved_batch = 0;
     std::uint64_t awaited_batch = 0;
     MonotonicTime trying_since = kNever;  // Without success.
+    int failures = 0;                     // In a row.
     Signal awaited = {};
     Signal tried = {};
   };
