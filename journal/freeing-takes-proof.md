@@ -78,4 +78,5 @@ It would not help against the usual cause, a lost volume, which takes many objec
 
 A fifth of the harsh and reckless runs now hide a share of the objects, let them fail, or list them and not find them, for up to 20 s at a time. The fault has dice of its own. Nothing is destroyed, so every cell must be there in the end.
 With the fault in every such run, 1,180 seeds found nothing on the fixed code. It was not run on the code before the fixes, so its power to find them is not measured.
+A call may give `DataLoss` only if the error names an object that was sick during the call, or blames a rebuilt index while any was. 420 seeds with the fault in every such run kept that rule.
 `SickBackups.KeepEveryMomentWholeWhateverIsOutOfSight` does the same to a backup of several moments, which the simulator's runs do not check.

@@ -17,12 +17,13 @@ Task<> Nemesis::SickenObjects(Dice dice) {
         *std::array{&archive.unseen, &archive.failing, &archive.hollow}.at(kind);
     const absl::Cleanup heal = [&] {
       sick.clear();
+      const std::int64_t now = testbed_.witness.Tick();
+      for (auto& [name, until] : testbed_.witness.sick_until) until = std::min(until, now);
       has_damaged_object_ = false;
     };
     const std::string fault = fmt::format(
         "objects {}", std::array{"out of sight", "that keep failing", "not found"}.at(kind));
     ++testbed_.witness.outcomes["fault: " + fault];
-    testbed_.witness.data_may_seem_lost = true;
     const double share = dice.OneOf({0.05, 0.3, 0.7});
     // Some of those that are stored meanwhile fall sick too.
     const bool spreads = dice.Chance(0.5);
@@ -33,6 +34,7 @@ Task<> Nemesis::SickenObjects(Dice dice) {
         if (!drawn.insert(name).second || !(is_first || spreads) || !dice.Chance(share)) continue;
         Trace("FAULT {}: {}", fault, name);
         sick.insert(name);
+        testbed_.witness.sick_until[name] = INT64_MAX;
       }
       if (is_first && dice.Chance(0.5))
         std::ignore = co_await Within(Now() + 1s, upwell::Evict(testbed_.client, true));

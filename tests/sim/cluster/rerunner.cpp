@@ -56,6 +56,7 @@ class Rerunner {
       UPWELL_CO_TRY(co_await AddLayout(client_, readers_[0]->array_id(), chunks));
     }
     for (; moves > 0; --moves) {
+      move_began_ = witness_.Tick();
       UPWELL_CO_TRY(co_await (!steps_.empty() && dice_.Chance(0.2) ? Restart() : Append()));
       if (dice_.Chance(0.3)) co_await flush();
       if (dice_.Chance(0.1)) UPWELL_CO_TRY(co_await Evict(client_, dice_.Chance(0.5)));
@@ -63,6 +64,8 @@ class Rerunner {
     }
     co_return Status();
   }
+
+  std::int64_t move_began() const { return move_began_; }
 
  private:
   Task<Status> Restart() {
@@ -221,6 +224,7 @@ class Rerunner {
   std::int64_t next_ = 0;  // No later step is published.
   std::int64_t restarted_at_ = -1;
   int writes_ = 0;
+  std::int64_t move_began_ = 0;
 };
 
 }  // namespace
@@ -232,7 +236,7 @@ Task<> AppendAndRestart(Testbed& testbed, Client& client, std::string name, int 
   ++testbed.witness.outcomes[fmt::format("rerunning: {}", CodeName(end.code()))];
   if (end.ok() || end.code() == Code::kUnavailable || end.code() == Code::kOutcomeUnknown)
     co_return;
-  if (end.code() != Code::kDataLoss || !testbed.witness.data_may_seem_lost)
+  if (end.code() != Code::kDataLoss || !testbed.witness.ExcusesLoss(end, rerunner.move_began()))
     testbed.witness.Report("wrong outcome", fmt::format("rerunning {}: {}", name, end.message()));
 }
 

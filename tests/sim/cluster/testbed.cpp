@@ -337,9 +337,10 @@ Task<> Testbed::Settle() {
 Task<Status> Testbed::BackUp() {
   if (restored_point_) co_return Status();  // The backup belongs to the earlier life.
   const std::int64_t flushed = flushed_through_;
+  const std::int64_t began = witness.Tick();
   const Result<Backup> made = co_await upwell::BackUp(client, backup_);
   ++witness.outcomes[fmt::format("backup: {}", CodeName(made.code()))];
-  if (made.code() == Code::kDataLoss && !witness.data_may_seem_lost) {
+  if (made.code() == Code::kDataLoss && !witness.ExcusesLoss(made.status(), began)) {
     witness.Report("cannot back up", made.status().message());
   }
   UPWELL_CO_TRY(made);

@@ -60,6 +60,7 @@ class Undoer {
     reader_ = reader;
     Trace("{} has chunks of {}", name_, spec.chunks);
     for (Scope watching; moves > 0; --moves) {
+      move_began_ = witness_.Tick();
       if (watching.size() == 0) watching.Spawn(Watch());
       UPWELL_CO_TRY(co_await Move());
       if (dice_.Chance(0.3)) co_await flush();
@@ -68,6 +69,8 @@ class Undoer {
     }
     co_return co_await Compare(states_.back(), std::nullopt);
   }
+
+  std::int64_t move_began() const { return move_began_; }
 
  private:
   Task<Status> Become(PlainArray next, Task<Result<Version>> commit) {
@@ -192,6 +195,7 @@ class Undoer {
   std::shared_ptr<Reader> reader_;
   std::vector<PlainArray> states_;  // The last may be on its way.
   std::vector<Version> versions_;   // At which each began.
+  std::int64_t move_began_ = 0;
 };
 
 }  // namespace
@@ -204,7 +208,7 @@ Task<> ChangeAndUndo(Testbed& testbed, Client& client, std::string name, int mov
   // A moment is not found once a full archive has had it make room.
   const std::set allowed{Code::kOk, Code::kUnavailable, Code::kOutcomeUnknown, Code::kNotFound};
   if (allowed.contains(end.code())) co_return;
-  if (end.code() != Code::kDataLoss || !testbed.witness.data_may_seem_lost)
+  if (end.code() != Code::kDataLoss || !testbed.witness.ExcusesLoss(end, undoer.move_began()))
     testbed.witness.Report("wrong outcome", fmt::format("undoing {}: {}", name, end.message()));
 }
 

@@ -1,6 +1,7 @@
 #include "sim/cluster/witness.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 
@@ -310,6 +311,13 @@ void Witness::JudgeWrite(OperationId id, const std::vector<Target>& targets, con
     case Code::kTimedOut:  // A ticket went stale.
       allowed = write.label.ends_with(kInParts);
       break;
+    case Code::kInvalidArgument:  // A part lay past the end, and another commit added that step.
+      allowed = write.label.ends_with(kInParts) &&
+                absl::StrContains(status.message(), "given that step by another commit") &&
+                std::ranges::any_of(targets, [&](const Target& target) {
+                  return target.array->Allows(Code::kOutOfRange, write, {target.box});
+                });
+      break;
     case Code::kShapeChanged:
       allowed = write.label.starts_with("append");
       break;
@@ -402,6 +410,16 @@ Task<Status> Witness::Next(Client& client, Handle handle, ReadAhead& stream, Box
   co_return block.status();
 }
 
+bool Witness::ExcusesLoss(const Status& failure, std::int64_t began) const {
+  // An index that is rebuilt without a pack cannot name it.
+  const bool names_none = absl::StrContains(failure.message(), "with part of its index");
+  const auto explains = [&](const auto& object) {
+    const auto& [name, until] = object;
+    return until > began && (names_none || absl::StrContains(failure.message(), name));
+  };
+  return data_may_seem_lost || std::ranges::any_of(sick_until, explains);
+}
+
 void Witness::JudgeRead(OperationId id, const Handle& handle, const std::vector<Box>& boxes,
                         const Status& status, const std::byte* cells) {
   const ArrayModel& array = *handle.array;
@@ -410,7 +428,7 @@ void Witness::JudgeRead(OperationId id, const Handle& handle, const std::vector<
   const Code code = status.code();
   const bool is_answer = status.ok() || code == Code::kDropped || code == Code::kOutOfRange;
   const bool is_refusal = code == Code::kUnavailable ||
-                          (code == Code::kDataLoss && data_may_seem_lost) ||
+                          (code == Code::kDataLoss && ExcusesLoss(status, history_[id].began)) ||
                           (code == Code::kDataLoss && array.takes_files && sources_.ever_spoiled) ||
                           (code == Code::kNotFound && handle.snapshot);
   if (is_answer ? !array.Allows(code, moment, boxes) : !is_refusal) {

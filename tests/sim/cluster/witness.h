@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -85,6 +86,10 @@ class Witness {
   // Judges the history so far, then forgets all of it except what was read in that snapshot.
   void RollBackTo(OperationId snapshot);
 
+  // Whether a fault explains the `kDataLoss` of an operation that began at that tick. A sick object
+  // does so only if the failure names it, and it has been sick since.
+  bool ExcusesLoss(const Status& failure, std::int64_t began) const;
+
   // Only the first counts.
   void Report(std::string kind, std::string detail);
   // What the history shows, or else what was reported.
@@ -94,6 +99,7 @@ class Witness {
   // If set, every operation must get its answer this soon, except those of the watchers.
   std::optional<LongestWaits> longest_waits;
   bool data_may_seem_lost = false;
+  std::map<std::string, std::int64_t> sick_until;  // Objects of the archive, and ticks.
   bool projects_reads = false;  // Whether some reads go as reductions or gathers.
   DurableCopies copies;
   Signal acknowledged;  // After each write and drop that succeeds, in one of `arrays`.
