@@ -25,7 +25,7 @@ from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._catalog import Contents, join
 from upwell._cluster import URL_SCHEME, locate
-from upwell._fills import cf_attrs, has_time_units
+from upwell._fills import MARKER_KEYS, cf_attrs, has_time_units
 from upwell._group import Group
 from upwell._guarding import Guard
 from upwell._runs import ShownRun, shown_runs
@@ -128,6 +128,18 @@ def _as_xarray_reads(attrs: dict[str, dict[str, Any]]) -> dict[str, dict[str, An
     return result
 
 
+def _maskable(attrs: dict[str, Any], options: dict[str, Any]) -> dict[str, Any]:
+    """Without an offset, xarray unpacks to the scale's type, and an integer cannot hold NaN."""
+    if (
+        options.get("mask_and_scale") is not False
+        and isinstance(attrs.get("scale_factor"), int | np.integer)
+        and "add_offset" not in attrs
+        and attrs.keys() & MARKER_KEYS
+    ):
+        return attrs | {"scale_factor": float(attrs["scale_factor"])}
+    return attrs
+
+
 def _decode(
     session: Session,
     contents: Contents,
@@ -137,7 +149,7 @@ def _decode(
 ) -> xr.Dataset:
     arrays, variables, lazies = contents.open(session), {}, {}
     specs = {name: info.spec for name, info in contents.ordered_arrays().items()}
-    attrs = {name: cf_attrs(spec) for name, spec in specs.items()}
+    attrs = {name: _maskable(cf_attrs(spec), options) for name, spec in specs.items()}
     dated, sizes = _as_xarray_reads(attrs), dict[str, int]()
     for name, spec in specs.items():
         array, info, dims = arrays[name], contents.arrays[name], _dims(name, spec, sizes)

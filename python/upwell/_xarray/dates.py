@@ -22,6 +22,8 @@ from upwell.errors import Dropped
 
 # The opening looks at all dates of a variable this small, and otherwise at its first and last.
 MAX_SAMPLED_DATES = 1024
+_EXACT_IN_FLOATS = 2**53
+_PACKING = {"scale_factor", "add_offset", "_Unsigned"}
 
 
 def _known(plain: xr.Variable) -> NDArray[np.bool_]:
@@ -56,6 +58,11 @@ class _LazyDates(BackendArray):
         cells = np.full(counts.shape, np.nan if dtype.kind == "O" else "NaT", dtype)
         if dates is not None:
             cells[known] = dates
+        if dtype.kind == "O" and counts.dtype.kind in "iu" and not self._attrs.keys() & _PACKING:
+            far = known & (np.abs(counts.astype(float)) >= _EXACT_IN_FLOATS)
+            if far.any():  # xarray gives cftime floats.
+                calendar = cells[far][0].calendar
+                cells[far] = cftime.num2date(counts[far], self._attrs["units"], calendar)
         return cells
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
