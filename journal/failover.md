@@ -99,4 +99,4 @@ With all eight links at 4 Mbit/s for 30 s, the code before these changes replace
 - A slow disk under etcd alone is not noticed, since only the nodes' disks are compared.
 - After etcd has stalled for over 3 s, a member replaces the committer for no reason. That costs a few milliseconds.
 - A calm step waits for two commits in a row at each combiner: its first batch leaves with one write, and the next waits for that commit. Whether that explains the 820 ms of a calm step at full size was not measured.
-- Two seeds failed just after these changes, and their causes are not known. In 208 a node was still waiting to start at the end, and in 219 a disk passed its cap by 64 KiB. A later change may give them other stories.
+- Two seeds failed just after these changes, 208 and 219. [They were traced later](old-seeds.md), and neither was caused by them.

@@ -47,8 +47,8 @@ heartbeat's question whether a served shard lacks a piece, 17% in `LossService::
 Each walked all missing pieces, and `KnownIn` did so for each shard. So `PieceStore` now counts them by shard, and
 keeps a set of those that were sought in vain. That came after the runs above, and its gain has not been measured.
 
-One seed of the simulator, 527, failed on the tree of these changes with a write that took 4.44 s in a failover. It has not been
-explained. Seeds change their stories with the code, so it may be older than these changes.
+One seed of the simulator, 527, failed on the tree of these changes with a write that took 4.44 s in a failover. [Its cause](bugs/failed-disk-held-up-three-copies.md)
+is older than these changes.
 
 `PaceJoins` stays for members of 0.6.0, which still list in one turn.
 

@@ -54,10 +54,31 @@ The reader saw no fixed port in the new tests, and no fixed sleep that a result 
 
 ## What was done about it
 
-- The simulator runs 250 seeds in place of 200, so that as many run without sick objects as before. What those excuse is unchanged.
-- The strict test of a large source was taken out again. It stays in 300e89dd until its chance failure has been traced.
+- The simulator runs 250 seeds in place of 200. A sick object now excuses only a failure that it explains, during its spell.
+- The strict test of a large source was taken out again, and came back with [five fixes](../bugs/evict-left-old-cells.md).
 - The idle handle has 20 s.
 - After this reading, `SharedPacks.AreNotHeldByARecoveryOnceMoved` gained one check: its first flush after the recovery must now name the undone write.
-- `full_archive_is_not_freed_behind_a_backlog` failed in its set-up in 4 of 4 runs on a busy machine, whose output was not kept, and in 0 of 5 on a calm one. That is not traced, so its mark still accepts a failed set-up, as in 0.7.0.
-- `test_an_attached_dataset_is_restored_with_its_writes` once got the attached cells where it expected `DataLoss`, at a load of 300. We infer the cause that [the large source](../chance-failures.md) had: a node saw the change before `evict`, and kept its last copy. It now empties the caches before the change too. Its checks are the same, and no second reader has seen this.
-- `test_tickets_go_stale_unless_they_are_held` once committed its forgotten ticket, at a load of 390 with a third of the time stolen. We infer that the starved committer had not yet expired it when the hold began. The test now waits until a later ticket is stale, for up to a minute, where it slept for 5 s. That allows a slower expiry, and no second reader has seen it.
+- `full_archive_is_not_freed_behind_a_backlog` failed in its set-up in 4 of 4 runs on a busy machine, whose output was not kept, and in 0 of 5 on a calm one. It has [since been traced](../chance-failures.md#a-set-up-that-filled-the-archive-too-soon), and its mark accepts only the bug.
+- `test_an_attached_dataset_is_restored_with_its_writes` once got the attached cells where it expected `DataLoss`, at a load of 300. We infer the cause that [the large source](../chance-failures.md) had: a node saw the change before `evict`, and kept its last copy. It then emptied the caches before the change too.
+- `test_tickets_go_stale_unless_they_are_held` once committed its forgotten ticket, at a load of 390 with a third of the time stolen. We infer that the starved committer had not yet expired it when the hold began. The test now waits until a later ticket is stale, for up to a minute, where it slept for 5 s. That allows a slower expiry.
+
+## A reading of those late changes
+
+Another model read them, which had written none.
+
+| Change | Verdict | What was done |
+| --- | --- | --- |
+| The added `evict` | Looser. The eviction after the change no longer had to drop anything. | It is gone, and the test is that of 0.7.0. |
+| The probe ticket | Looser. A ticket had to expire within 5 s, and now has a minute. | Real processes cannot promise 5 s, so it stays. `PreparedParts.AreRefusedOnceTheHorizonHasPassedThem` now demands 3 s and 5 s of the same window in simulated time, beside its 8 s. |
+| The added check of `SharedPacks` | Stricter. The later flush must still succeed. | |
+
+That reader also restored four tests that 0.7.0 had eased. These changes are its own, and it did not judge them.
+
+| Test | Now |
+| --- | --- |
+| `test_no_address_ever_gives_two_values_of_a_cell` | No `publish` may be refused. It passes. |
+| `DiskThatSyncsSlowly.IsSparedIfItSoonRecovers…` | The spell is 2.5 s again, and the later case stays. It passes. |
+| `NoRankGoesAlone.WhenOnlyItsCombinerCannotStage` | It is back, and shows [an open bug](../bugs/sick-combiner-blames-its-peers.md). |
+| `test_an_overtaken_exports_late_upload_…` | One of its two refusals is gone. The other stays, since [the end of an upload in parts has no condition](../bugs/late-put-left-an-old-chunk.md). |
+
+The simulator's witness gained one allowance. Seed 958 met the documented refusal of a ticket whose step another client has added, which it did not know. It takes that only from a write in parts that may have lain past the end.

@@ -74,7 +74,7 @@ At `50447b41`, 121 of their 130 scripts passed. One failed: the writes of many c
 
 Seeds tell other stories after each change, so these may not repeat. `./run test` tries seeds 0 to 199, and all of 0 to 999 passed on the merged code but 667, which is [fixed](../failover.md).
 
-- Four seeds failed on trees before the merge, and nobody traced them: a disk 64 KiB over its cap (219), a node that still waited to start (208), a write of 4.4 s (527) and a read of 2.8 s (956).
+- Four seeds failed on trees before the merge. [Three have been traced](../old-seeds.md). The tree of the fourth, 956, with a read of 2.8 s, was not found.
 - `OneBadDisk.ThatFailsIsGotRound` among busy disks passed by itself, and stalls 18.1% on the merged code, against its limit of 18%. The limit is unchanged, and that check is now expected to fail. The cause was not traced. The node is expelled, and three busy disks then carry the loads of four.
 - The simulated operator now gives `trust_log_through` when nodes wait to start. Its reader found the first form less strict, and the narrower one has had no reader. It does not check what they wait for.
 - The scorecard's rows `capacity/*`, `disk/*`, `load/distant` and `load/lossy`, and the new figures of the rows that cut off a machine, have never been run.
