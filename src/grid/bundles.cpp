@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <utility>
 #include <vector>
 
 #include "grid/land.h"
@@ -28,7 +29,11 @@ constexpr std::size_t kMaskBytes = sizeof(BundleMask);
 constexpr std::size_t kHasMask = 255;  // In place of a number of edges.
 constexpr int kPlainOcean = 255;       // In place of a shift.
 constexpr std::size_t kAheadBytes = 2048;
-constexpr std::size_t kShuffleBytes = 16;  // A shuffle moves bytes only within so many.
+constexpr std::size_t kLineBytes = 64;
+constexpr std::size_t kMostRowsFetched = 512;
+constexpr std::size_t kRowsAhead = 16;
+constexpr std::size_t kMostRowBytes = 1024;  // From there on, the processor sees the pattern.
+constexpr std::size_t kShuffleBytes = 16;    // A shuffle moves bytes only within so many.
 
 template <typename T>
 HWY_INLINE T LoadValue(const void* from) {
@@ -137,9 +142,88 @@ HWY_INLINE std::uint64_t BitsAt(const std::byte* mask, std::size_t first, std::s
   return (low >> shift | high << 1 << (63 - shift)) & ~std::uint64_t{0} >> (64 - count);
 }
 
+std::size_t IndexMask(std::span<const std::byte> mask, std::uint32_t* kept_before) {
+  std::size_t coasts = 0;
+  std::uint32_t kept = *kept_before = 0;
+  for (std::uint64_t carry = 0, at = 0; at < mask.size(); at += 8) {
+    const auto word = LoadValue<std::uint64_t>(&mask[at]);
+    *++kept_before = kept += __builtin_popcountll(word);
+    coasts += __builtin_popcountll(word ^ (word << 1 | std::exchange(carry, word >> 63)));
+  }
+  return coasts;
+}
+
+// The set bits before a row, and before its end.
+HWY_INLINE std::pair<std::size_t, std::size_t> OceanOfRow(const MaskRows& rows, std::size_t row) {
+  const auto from = [&](std::size_t cell) {
+    return LoadValue<std::uint64_t>(rows.mask + cell / 64 * 8) >> cell % 64;
+  };
+  const std::size_t first = rows.first + row * rows.pitch;
+  const std::size_t last = first + rows.count - 1;
+  return {rows.kept_before[first / 64 + 1] - __builtin_popcountll(from(first)),
+          rows.kept_before[last / 64 + 1] - __builtin_popcountll(from(last) >> 1)};
+}
+
+// Masks are too short for the processor to see a pattern in time, so all of one is asked for first.
+HWY_INLINE void FetchMask(const MaskRows& rows) {
+  constexpr std::size_t kLineCells = 8 * kLineBytes;
+  const std::size_t end = rows.first + std::min(rows.rows, kMostRowsFetched) * rows.pitch;
+  for (std::size_t cell = rows.first; cell + rows.pitch < end;
+       cell += std::max(rows.pitch, kLineCells)) {
+    __builtin_prefetch(rows.mask + cell / 8);
+    __builtin_prefetch(rows.kept_before + cell / 64);
+  }
+}
+
+std::size_t CountOcean(const MaskRows& rows) {
+  FetchMask(rows);
+  std::size_t count = 0;
+  for (std::size_t row = 0; row < rows.rows; ++row) {
+    const auto [begin, end] = OceanOfRow(rows, row);
+    count += end - begin;
+  }
+  return count;
+}
+
+void CutMask(const MaskRows& of, BitSink& sink) {
+  const MaskRows rows = of;  // Nothing that is written can change a copy.
+  FetchMask(rows);
+  auto [to, word, filled] = sink;
+  for (std::size_t row = 0; row < rows.rows; ++row) {
+    std::size_t first = rows.first + row * rows.pitch;
+    for (std::size_t left = rows.count, some = 0; left > 0; first += some, left -= some) {
+      some = std::min<std::size_t>(left, 64);
+      const std::uint64_t bits = BitsAt(rows.mask, first, some);
+      word |= bits << filled;
+      StoreValue(to, word);
+      // A branch here would often be mispredicted.
+      const std::size_t full = (filled + some) / 64;
+      word = (word & (full - 1)) | (bits >> 1 >> (63 - filled));
+      to += 8 * full;
+      filled = (filled + some) % 64;
+    }
+  }
+  sink = {to, word, filled};
+}
+
+// For rows, where a call of `memcpy` would take longer than the copy.
+HWY_INLINE void CopyRow(const std::byte* from, std::size_t size, std::byte* to) {
+  if (size < kLineBytes || size > kMostRowBytes) {
+    std::memcpy(to, from, size);
+    return;
+  }
+  const hn::CappedTag<std::uint8_t, kLineBytes> d;
+  const auto copy = [&](std::size_t at) HWY_ATTR {
+    hn::StoreU(hn::LoadU(d, reinterpret_cast<const std::uint8_t*>(from + at)), d,
+               reinterpret_cast<std::uint8_t*>(to + at));
+  };
+  HWY_UNROLL(1)
+  for (std::size_t at = 0; at + hn::Lanes(d) < size; at += hn::Lanes(d)) copy(at);
+  copy(size - hn::Lanes(d));
+}
+
 // Only whole lines can pass the caches.
 void Stream(std::span<const std::byte> from, std::byte* to) {
-  constexpr std::size_t kLineBytes = 64;
   const hn::CappedTag<std::uint8_t, kLineBytes> d;
   std::size_t at = std::min(from.size(), -reinterpret_cast<std::uintptr_t>(to) % kLineBytes);
   std::memcpy(to, from.data(), at);
@@ -505,7 +589,25 @@ struct Coder {
     return from - ocean.data();
   }
 
-  static constexpr BundleCoder kCalls{Pack, Scan, Unpack, Expand, Stream, EndStreams};
+  // The processor does not foresee the gaps between rows, so each is asked for some turns early.
+  static std::byte* CutOcean(const MaskRows& of, const std::byte* ocean, std::byte* to) {
+    const MaskRows rows = of;
+    std::array<std::span<const std::byte>, kRowsAhead> ahead;
+    for (std::size_t row = 0; row < rows.rows + kRowsAhead; ++row) {
+      std::span<const std::byte>& cells = ahead[row % kRowsAhead];
+      if (!cells.empty()) CopyRow(cells.data(), cells.size(), std::exchange(to, to + cells.size()));
+      if (row >= rows.rows) continue;
+      const auto [begin, end] = OceanOfRow(rows, row);
+      cells = {ocean + begin * sizeof(Cell), ocean + end * sizeof(Cell)};
+      for (std::size_t at = 0; at < std::min(cells.size(), kMostRowBytes); at += kLineBytes)
+        __builtin_prefetch(&cells[at]);
+      if (!cells.empty()) __builtin_prefetch(&cells.back());
+    }
+    return to;
+  }
+
+  static constexpr BundleCoder kCalls{Pack,       Scan,    Unpack,   Expand, IndexMask,
+                                      CountOcean, CutMask, CutOcean, Stream, EndStreams};
 };
 
 [[maybe_unused]] const BundleCoder* CoderFor(std::int64_t cell_bytes) {

@@ -30,6 +30,23 @@ struct MaskedRun {
   std::uint64_t land = 0;
 };
 
+// Rows of a mask that lie evenly apart.
+struct MaskRows {
+  const std::byte* mask = nullptr;
+  const std::uint32_t* kept_before = nullptr;  // The set bits before each word, and before the end.
+  std::size_t first = 0;                       // These three are in cells.
+  std::size_t pitch = 0;
+  std::size_t count = 0;  // In each row.
+  std::size_t rows = 0;
+};
+
+// Where bits go, in whole words.
+struct BitSink {
+  std::byte* to = nullptr;
+  std::uint64_t word = 0;  // The lowest `filled` bits have yet to be written.
+  std::size_t filled = 0;
+};
+
 // For cells of one size. `count` is 1 to `kBundleCells`, and no pointer need be aligned.
 struct BundleCoder {
   // Requires `HasIntegerSize`.
@@ -54,6 +71,12 @@ struct BundleCoder {
   void (*unpack)(const std::byte* ocean, std::size_t count, std::byte* to);
   // Writes just the run's cells, and gives how many bytes of the ocean they took.
   std::size_t (*expand)(const MaskedRun& run, std::byte* to);
+  // Writes the `kept_before` of `MaskRows`, and gives how often land begins or ends.
+  std::size_t (*index_mask)(std::span<const std::byte> mask, std::uint32_t* kept_before);
+  std::size_t (*count_ocean)(const MaskRows& rows);
+  void (*cut_mask)(const MaskRows& rows, BitSink& sink);
+  // `ocean` has a cell for each set bit of the whole mask. Gives the end of what it wrote.
+  std::byte* (*cut_ocean)(const MaskRows& rows, const std::byte* ocean, std::byte* to);
   // Copies bytes past the processor's caches, so that the memory at `to` is not read first. Call
   // `end_streams` before another thread may see them.
   void (*stream)(std::span<const std::byte> from, std::byte* to);

@@ -167,12 +167,19 @@ TEST(ChunkCells, TravelMaskedAndRefuseDamage) {
     const Bytes sent = Bytes::Allocate(c.cells.MaskedBytes(c.layout, part, c.whole));
     if (sent.empty()) continue;
     ++masked;
-    c.cells.CutMasked(c.layout, part, c.whole, {sent.mutable_data(), sent.size()});
     const auto receive = [&](std::string_view bytes) {
       return ChunkCells::FromMasked(Bytes::Copy(bytes), part.cell_count(), c.layout.cell_bytes());
     };
     const Box to_box = seed % 2 == 0 ? part : c.whole;
-    ASSERT_EQ(c.Copied(receive(sent.text()).value(), part, part, to_box), c.Expected(part, to_box));
+    const std::string expected = c.Expected(part, to_box);
+    WithEachInstructionSet([&] {
+      EXPECT_EQ(c.cells.MaskedBytes(c.layout, part, c.whole), sent.size());
+      std::fill_n(sent.mutable_data(), sent.size(), std::byte{0x5A});
+      c.cells.CutMasked(c.layout, part, c.whole, {sent.mutable_data(), sent.size()});
+      for (const auto use : {ChunkCells::Use::kSoon, ChunkCells::Use::kLater})
+        EXPECT_EQ(c.Copied(receive(sent.text()).value(), part, part, to_box, use), expected);
+    });
+    ASSERT_FALSE(HasFailure());
 
     std::string damaged(sent.text());
     ASSERT_FALSE(receive(damaged.substr(0, c.Between(0, std::ssize(damaged) - 1))));
