@@ -17,6 +17,11 @@ namespace {
 constexpr std::int64_t kTurnsPerCore = 2;
 constexpr std::int64_t kReceivesPerSend = 4;
 
+// What a core takes to receive a byte, and to put it in place.
+constexpr Duration kTimePerByte = 1ns;
+// A small part of the time that a guess has in hand.
+constexpr Duration kLongestGuessBacklog = 32ms;
+
 // Lending a small call costs more processor time than it saves, so it pays only with idle cores.
 constexpr std::size_t kLeastCoresForBursts = 16;
 constexpr int kSmallCallsPerRound = 3;
@@ -104,20 +109,31 @@ Task<Semaphore::Permit> BulkMover::AwaitTurn(Direction direction) {
   return (direction == Direction::kSend ? send_turns_ : receive_turns_).Acquire();
 }
 
+bool BulkMover::HasTimeForGuess(std::size_t bytes) {
+  if (serving_ != nullptr) return false;
+  const MonotonicTime now = Now();
+  const MonotonicTime begins = std::max(guesses_end_, now);
+  guesses_end_ = std::min(begins + 2 * static_cast<std::int64_t>(bytes) * kTimePerByte,
+                          now + 2 * kLongestGuessBacklog);
+  return guesses_end_ < now + kLongestGuessBacklog;
+}
+
 void BulkMover::StartServing(const Poller& poller) {
   if (std::exchange(serving_, &poller) == nullptr) scope_.Spawn(CountRounds());
 }
 
 bool BulkMover::IsPressed() const { return cores_ >= kLeastCoresForBursts && serving_->busy(); }
 
-Task<Result<std::size_t>> BulkMover::Lend(Socket& socket, Step step) {
+Task<Result<std::size_t>> BulkMover::Lend(Socket& socket, Direction direction, Step step) {
   const auto loan = std::make_shared<Loan>(step);
-  socket.LeaveLoop();
+  // Each packet that arrives would wake the loop in vain.
+  const bool leaves_poller = direction == Direction::kReceive;
+  if (leaves_poller) socket.LeaveLoop();
   TransferThreads().Submit([loan = loan, mailbox = mailbox_]() mutable {
     Loan::RunAndReturn(std::move(loan), *mailbox);
   });
   Result<std::size_t> moved = co_await AwaitReturn(loan);
-  UPWELL_CO_TRY(socket.RejoinLoop());
+  if (leaves_poller) UPWELL_CO_TRY(socket.RejoinLoop());
   co_return moved;
 }
 

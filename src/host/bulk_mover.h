@@ -45,6 +45,9 @@ class BulkMover {
   void StartServing(const Poller& poller);
   // Whether to lend. A caller with one transfer has nothing better to do than to move it.
   bool Pays() const { return cores_ > 1 && (serving_ != nullptr || transfers_ > 1); }
+  // Whether a caller's loop had better receive these bytes of a guess itself, which it counts.
+  // That costs less than lending, and nobody waits for them unless they keep the loop busy.
+  bool HasTimeForGuess(std::size_t bytes);
 
   // Hold the permit during `Lend`. When threads are short, turns go by the tasks' requesters.
   enum class Direction : std::uint8_t { kSend, kReceive };
@@ -53,7 +56,7 @@ class BulkMover {
   // Repeats `step` on another thread, and gives the bytes that it moved. Meanwhile the loop may
   // only shut the socket down. `step` may refer to what the caller owns: cancelling blocks until
   // the step under way has ended.
-  Task<Result<std::size_t>> Lend(Socket& socket, Step step);
+  Task<Result<std::size_t>> Lend(Socket& socket, Direction direction, Step step);
 
   // Call before a small read or write. True if the loop has made several already since it was last
   // through its ready tasks. Such calls are then half of its work, and worth lending too.
@@ -78,6 +81,7 @@ class BulkMover {
   Semaphore send_turns_;
   Semaphore receive_turns_;
   int transfers_ = 0;
+  MonotonicTime guesses_end_ = MonotonicTime::min();  // If the loop gave them half of its time.
   const Poller* serving_ = nullptr;
   int small_calls_ = 0;  // In this round of the ready tasks.
   Signal round_began_;
