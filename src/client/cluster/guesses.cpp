@@ -1,5 +1,7 @@
 #include "client/cluster/guesses.h"
 
+#include <cmath>
+
 #include "wire/ahead_methods.h"
 
 namespace upwell {
@@ -9,6 +11,23 @@ Task<std::shared_ptr<Scope>> Guesses::AwaitTurn(MonotonicTime needed) {
   auto turn = std::make_shared<Scope>();
   turn->Spawn(hold(co_await turns_.Acquire(1, needed)));
   co_return turn;
+}
+
+// Most guesses find their chunks loaded even behind a busy disk, so a small part tells.
+bool Guesses::WaitForLoads() const {
+  constexpr double kTellingPart = 0.125;
+  return loading_s_ > kTellingPart * fetching_s_;
+}
+
+void Guesses::NoteFetch(Duration took, Tier slowest, Duration disk_wait, MonotonicTime now) {
+  constexpr Duration kQueueLasts = 4s;  // Several batches, since most find their chunks in memory.
+  if (disk_wait >= kGuessSlack / 4) disks_queue_until_ = now + kQueueLasts;
+  const Duration loading = slowest == Tier::kArchive ? took : disk_wait;
+  if (took - loading >= kGuessSlack) late_until_ = now + kQueueLasts;
+  const double fade =
+      std::exp(-Seconds(now - std::exchange(last_fetch_, now)) / Seconds(2 * kQueueLasts));
+  fetching_s_ = fetching_s_ * fade + Seconds(took);
+  loading_s_ = loading_s_ * fade + Seconds(loading);
 }
 
 void Guesses::NoteRead(NodeId node, std::int64_t bytes, bool already_there) {

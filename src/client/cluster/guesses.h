@@ -30,6 +30,15 @@ class Guesses {
   // while, so that guesses which wait for an archive or a sick node hold few others up.
   Task<std::shared_ptr<Scope>> AwaitTurn(MonotonicTime needed);
 
+  // Whether a guess has lately spent much of its slack waiting for a node's disk.
+  bool DisksQueue(MonotonicTime now) const { return now < disks_queue_until_; }
+  // Whether one has lately outlasted its slack with no load to blame: cores or links are full.
+  bool AreLate(MonotonicTime now) const { return now < late_until_; }
+  // Whether guesses have lately spent much of their time waiting for disks or the archive.
+  bool WaitForLoads() const;
+  // For a guess that has come. `slowest` and `disk_wait` are as in `ReadBuffer`.
+  void NoteFetch(Duration took, Tier slowest, Duration disk_wait, MonotonicTime now);
+
   // Counts a read that used this many of the node's bytes.
   void NoteRead(NodeId node, std::int64_t bytes, bool already_there);
   // That read had to wait for its guess, and for this node longest.
@@ -46,6 +55,11 @@ class Guesses {
   ClusterView& view_;
   const std::uint64_t phase_;
   std::map<NodeId, pb::GuessUse> untold_;
+  MonotonicTime disks_queue_until_ = MonotonicTime::min();
+  MonotonicTime late_until_ = MonotonicTime::min();
+  MonotonicTime last_fetch_{};
+  double fetching_s_ = 0;  // These two fade.
+  double loading_s_ = 0;
   Semaphore turns_{kTurns};
 };
 

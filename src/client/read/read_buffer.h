@@ -75,6 +75,7 @@ struct ReadBuffer {
   bool is_guess = false;  // Its cells then need not be fresh.
   std::int64_t received_bytes = 0;
   Tier slowest = Tier::kMemory;
+  Duration disk_wait{};  // The longest that a node waited for its disk.
   std::int64_t retries = 0;
 };
 
