@@ -28,6 +28,7 @@ from driver.upwell_troubled import (
     UpwellOnBusyDisk,
     UpwellOnPausedDisk,
     UpwellOnSlowEtcd,
+    UpwellOnTakenCores,
 )
 from support.archive import Archive
 from support.command import Json
@@ -46,6 +47,7 @@ STORES: dict[str, type[Store]] = {
     "upwell-in-use": UpwellInUse,
     "upwell-paused-disk": UpwellOnPausedDisk,
     "upwell-slow-etcd": UpwellOnSlowEtcd,
+    "upwell-taken-cores": UpwellOnTakenCores,
     "upwell-tls": UpwellOverTls,
     "zarr": peers.Zarr,
 }

@@ -1,5 +1,8 @@
-"""Upwell with what a real cluster adds to the plain workload: users, changes and a slow disk."""
+"""Upwell with what a real cluster adds to the plain workload: users, changes, and a slow disk or
+host."""
 
+import contextlib
+import multiprocessing
 import os
 import shutil
 import subprocess
@@ -86,6 +89,24 @@ class UpwellOnPausedDisk(UpwellOnBusyDisk):
 
     def pause(self) -> None:
         self.control()[1] = time.monotonic_ns() + 2_000_000_000
+
+
+class UpwellOnTakenCores(UpwellOverTls):
+    """Nodes and jobs have only a quarter of their cores for 5 s, from 5 s after the warm-up."""
+
+    def end_warm_up(self) -> None:
+        cores = sorted(os.sched_getaffinity(0))
+        jobs = [process.pid for process in multiprocessing.active_children()]
+        nodes = [node["pid"] for node in command.status(self.address)["nodes"]]
+        threading.Timer(5, confine, (jobs + nodes, cores[: max(1, len(cores) // 4)])).start()
+        threading.Timer(10, confine, (jobs + nodes, cores)).start()
+
+
+def confine(pids: list[int], cores: list[int]) -> None:
+    for pid in pids * 2:  # A thread may have started another meanwhile.
+        for thread in Path(f"/proc/{pid}/task").glob("*"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cores)
 
 
 class UpwellOnSlowEtcd(UpwellOverTls):
