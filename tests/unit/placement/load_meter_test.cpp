@@ -23,12 +23,20 @@ class LoadMeterTest : public testing::Test {
     return advice;
   }
 
+  // Four seconds in which every reader finds this node late.
+  void BeLate(double usual_late) {
+    for (int i = 0; i < 100; ++i) meter_.NoteWait(true);
+    meter_.NoteMean(meter_.Load(now_), 16, now_ += 4s, usual_late);
+  }
+
   Layout layout_;
   LoadMeter meter_{24};
   MonotonicTime now_{1h};
 };
 
-TEST_F(LoadMeterTest, APopularTileWidensThoughItsReadersAreAtDifferentSteps) {
+TEST_F(LoadMeterTest, APopularTileWhoseReadersAreAtDifferentStepsWidensOnceItsNodeIsBehind) {
+  EXPECT_EQ(Play(101, 1, false, 0.35).width, 0);
+  BeLate(/*usual_late=*/0);
   EXPECT_EQ(Play(101, 1, false, 0.35).width, 4);
 }
 
@@ -42,10 +50,7 @@ TEST_F(LoadMeterTest, OnlyAVeryPopularTileIsWorthCopiesThatDisplaceOthers) {
 TEST_F(LoadMeterTest, SweepsAreWorthCopiesThatDisplaceOthersOnlyIfSheddingIsNotEnough) {
   meter_.NoteMemory(true);
   EXPECT_EQ(Play(101, 1, false, 0.35).width, 0);
-  for (int period = 0; period < 2; ++period) {
-    for (int i = 0; i < 100; ++i) meter_.NoteWait(true);
-    meter_.NoteMean(meter_.Load(now_), 16, now_ += 4s);
-  }
+  for (int period = 0; period < 3; ++period) BeLate(/*usual_late=*/0);
   EXPECT_EQ(Play(101, 1, false, 0.35).width, 4);
 }
 
@@ -61,6 +66,17 @@ TEST_F(LoadMeterTest, ANodeWithManyWarmTilesShedsTheirReadersOnlyIfTheyFindItLat
   for (int i = 0; i < 100; ++i) meter_.NoteWait(true);
   meter_.NoteMean(meter_.Load(now_), 16, now_ += 4s);
   EXPECT_EQ(Play(101, 4, false, 0.7).width, 1);
+}
+
+TEST_F(LoadMeterTest, ANodeShedsNothingToOthersThatAreBehindToo) {
+  BeLate(/*usual_late=*/0.4);
+  EXPECT_EQ(meter_.shed(), 0);
+  EXPECT_EQ(Play(101, 1, false, 0.35).width, 0);
+  BeLate(/*usual_late=*/0.1);
+  const double shed = meter_.shed();
+  EXPECT_GT(shed, 0.3);
+  BeLate(/*usual_late=*/0.4);
+  EXPECT_LT(meter_.shed(), shed);
 }
 
 // Its readers are late as far as it has more than nine tenths of what it can send, and report that
