@@ -10,7 +10,6 @@
 #include "base/status.h"
 #include "host/shared_pools.h"
 
-#include "base/trial.h"
 namespace upwell {
 namespace {
 
@@ -111,7 +110,7 @@ Task<Semaphore::Permit> BulkMover::AwaitTurn(Direction direction) {
 }
 
 bool BulkMover::HasTimeForGuess(std::size_t bytes) {
-  if (serving_ != nullptr || Trial('L')) return false;
+  if (serving_ != nullptr) return false;
   const MonotonicTime now = Now();
   const MonotonicTime begins = std::max(guesses_end_, now);
   guesses_end_ = std::min(begins + 2 * static_cast<std::int64_t>(bytes) * kTimePerByte,
