@@ -37,7 +37,11 @@ class LoadMeter {
   // `usual_late` is that part on a typical node. No reader can escape so much by moving.
   void NoteMean(double mean, std::uint32_t nodes, MonotonicTime now, double usual_late = 0);
   // Whether copies of chunks would displace others, here and so probably on the other nodes.
-  void NoteMemory(bool is_short) { memory_is_short_ = is_short; }
+  // Copies of up to `slight_bytes` for one tile are too few to make it so.
+  void NoteMemory(bool is_short, std::int64_t slight_bytes = 0) {
+    memory_is_short_ = is_short;
+    slight_bytes_ = slight_bytes;
+  }
   // The part of its spread readers that should move on to their next holder.
   double shed() const { return shed_; }
 
@@ -63,6 +67,7 @@ class LoadMeter {
   double mean_ = 0;
   double shed_ = 0;
   bool memory_is_short_ = false;
+  std::int64_t slight_bytes_ = 0;
   int late_ = 0;  // These two since the last mean.
   int timely_ = 0;
   absl::flat_hash_map<ChunkKey, Tally> tiles_;

@@ -5,6 +5,8 @@
 
 #include <deque>
 
+#include "base/units.h"
+
 namespace upwell {
 namespace {
 
@@ -34,7 +36,12 @@ class LoadMeterTest : public testing::Test {
   MonotonicTime now_{1h};
 };
 
-TEST_F(LoadMeterTest, APopularTileWhoseReadersAreAtDifferentStepsWidensOnceItsNodeIsBehind) {
+TEST_F(LoadMeterTest, APopularTileWidensThoughItsReadersAreAtDifferentSteps) {
+  meter_.NoteMemory(false, /*slight_bytes=*/kGiB);
+  EXPECT_EQ(Play(101, 1, false, 0.35).width, 4);
+}
+
+TEST_F(LoadMeterTest, SweepsWhoseCopiesWouldFillMemoryAreSpreadOnlyOnceTheirNodeIsBehind) {
   EXPECT_EQ(Play(101, 1, false, 0.35).width, 0);
   BeLate(/*usual_late=*/0);
   EXPECT_EQ(Play(101, 1, false, 0.35).width, 4);
