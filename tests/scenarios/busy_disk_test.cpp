@@ -1,5 +1,4 @@
 // Jobs whose reads are late for a busy disk add no loads, and still get round one that is broken.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/catalog/admin.h"
@@ -166,10 +165,10 @@ constexpr double kMostStallAmongBusyDisks = 0.18;
 class OneBadDisk : public testing::TestWithParam<Duration> {
  protected:
   // The other members take its reads at the first hedge. Busy ones can take only a part of them.
-  void ExpectItToBeGotRound(double most_stall_if_busy = kMostStallAmongBusyDisks) {
+  void ExpectItToBeGotRound() {
     const bool others_are_idle = GetParam() == Duration{};
     const Sweepers::Figures after = jobs_.Measure(4s);
-    EXPECT_LT(after.stall(), others_are_idle ? 0.007 : most_stall_if_busy);
+    EXPECT_LT(after.stall(), others_are_idle ? 0.007 : kMostStallAmongBusyDisks);
     EXPECT_LT(Seconds(after.longest), others_are_idle ? 0.035 : 2.4);
   }
 
@@ -183,18 +182,15 @@ TEST_P(OneBadDisk, ThatHangsIsGotRound) {
 
 TEST_P(OneBadDisk, ThatFailsIsGotRound) {
   jobs_.one_disk().read_error_chance = jobs_.one_disk().write_error_chance = 1;
-  ExpectItToBeGotRound(/*most_stall_if_busy=*/0.27);  // The next test has the real limit.
+  ExpectItToBeGotRound();
 }
 
-// Expected to fail: it is a known issue that about half of all seeds are over the limit.
 TEST(BusyDisks, TakeOverFromOneThatFailsWithinTheLimit) {
-  double worst_stall = 0;
-  for (std::uint64_t seed = 1; seed <= 16 && worst_stall < kMostStallAmongBusyDisks; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
     Sweepers jobs(5ms, seed);
     jobs.one_disk().read_error_chance = jobs.one_disk().write_error_chance = 1;
-    worst_stall = std::max(worst_stall, jobs.Measure(4s).stall());
+    EXPECT_LT(jobs.Measure(4s).stall(), kMostStallAmongBusyDisks) << "seed " << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_stall, kMostStallAmongBusyDisks), "worst_stall");
 }
 
 TEST_P(OneBadDisk, ThatCrawlsIsGotRound) {
