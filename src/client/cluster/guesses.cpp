@@ -23,7 +23,8 @@ void Guesses::NoteFetch(Duration took, Tier slowest, Duration disk_wait, Monoton
   constexpr Duration kQueueLasts = 4s;  // Several batches, since most find their chunks in memory.
   if (disk_wait >= kGuessSlack / 4) disks_queue_until_ = now + kQueueLasts;
   const Duration loading = slowest == Tier::kArchive ? took : disk_wait;
-  if (took - loading >= kGuessSlack) late_until_ = now + kQueueLasts;
+  quickest_ = std::min(quickest_, took);  // A long way is no lateness.
+  if (took - loading - quickest_ >= kGuessSlack) late_until_ = now + kQueueLasts;
   const double fade =
       std::exp(-Seconds(now - std::exchange(last_fetch_, now)) / Seconds(2 * kQueueLasts));
   fetching_s_ = fetching_s_ * fade + Seconds(took);

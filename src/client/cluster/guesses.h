@@ -57,6 +57,7 @@ class Guesses {
   std::map<NodeId, pb::GuessUse> untold_;
   MonotonicTime disks_queue_until_ = MonotonicTime::min();
   MonotonicTime late_until_ = MonotonicTime::min();
+  Duration quickest_ = Duration::max();
   MonotonicTime last_fetch_{};
   double fetching_s_ = 0;  // These two fade.
   double loading_s_ = 0;
