@@ -90,3 +90,17 @@ and small ones are guessed less far while disks queue. That also brought the sto
 - **`capacity/64`** served 2,965 reads a second while all jobs ran, where the code before served 2,402. That is 81% of the best 5 s seen, 3,640, and 102% of the rate at 32 jobs a core. The jobs' processes then hold 33 to 50 GB, and fault in 400 to 700 huge pages a second.
   Nodes load up to 2,600 MB/s, of which up to 800 are prefetches that are evicted before their late readers come. So lateness still adds loads.
 - The copies around TLS records need a record layer of our own, or the kernel's.
+
+## Other workloads
+
+These ran in turn on twelve cores or fewer of a machine whose load average was 60 to 125, so small differences mean nothing.
+
+| | 0.6.0 | 0.7.0 | Now |
+| --- | --- | --- | --- |
+| `ensemble` at `real`: stall, %, for three seeds | 0.88, 0.32, 0.24 | 1.56, 0.66, 0.62 | not run, 0.39, 0.68 |
+| `rush` at `small`, side by side: mean wait, ms | | 2.4, 2.0 | 2.0, 1.8 |
+| The same, one after the other, with tests on the same cores | | 1.7 | 6.5 |
+| `forecast` with 96 jobs and 80 steps: stall, %. 0.8.0 without these changes had 0.25. | | 0.33 | 0.24 |
+| The same with 384 jobs: stall from 5 to 10 s after the cores are back, % | | 75, 0.4 | 0.6, 8.4 |
+
+So `ensemble` waits about twice as long since 0.7.0, in its slowest reads. The cause was not traced. The last row shows mostly what the neighbours did.
