@@ -148,10 +148,11 @@ Task<> Testbed::CreateMarkersThatStatusNames() {
   }
 }
 
-// An archive that has lost both its pulse and other objects cannot be told from an older copy. So
-// after a full stop with disks in doubt, the nodes wait for this word, as docs/recovery.md says.
+// An archive that has lost both its pulse and other objects cannot be told from an older copy, and
+// nor can one without an identity that has lost its pulse. So after a full stop with disks in
+// doubt, the nodes wait for this word, as docs/recovery.md says.
 Task<> Testbed::VouchForLogIfNoNodeStarts() {
-  if (!lost_marker || !lost_other_object) co_return;
+  if (!lost_marker || (!lost_other_object && cluster.archive.identity != 0)) co_return;
   Scope opening;
   opening.Spawn(OpenArrays());
   if (co_await opening.Join(Now() + 1min)) co_return;
