@@ -12,4 +12,4 @@ A seed tells another story after each change, so one that passes again proves no
 The other trees were `0e54e615`, `e5bcf4f8` and `bf8d6b1e`. The branches of that time were rebased, so the tree of 956 may not have been kept.
 On `0e54e615`, seed 527 has a read of 2.7 s. Its three nodes took 3.4 s to replace a dead committer, with a timeout of 1 s. That looks like the stretched timeout which `d04d3070` ended, and 956 may have been the same. Neither was confirmed.
 
-The simulated operator vouches for the log only if the archive has also lost an object outside `cluster/`. So, by reading, a seed that tells the story of 208 would fail again, through no fault of the nodes.
+The simulated operator of 208 did not give that word. It now does, also if nothing outside `cluster/` was lost.

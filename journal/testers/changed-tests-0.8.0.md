@@ -82,3 +82,22 @@ That reader also restored four tests that 0.7.0 had eased. These changes are its
 | `test_an_overtaken_exports_late_upload_…` | One of its two refusals is gone. The other stays, since [the end of an upload in parts has no condition](../bugs/late-put-left-an-old-chunk.md). |
 
 The simulator's witness gained one allowance. Seed 958 met the documented refusal of a ticket whose step another client has added, which it did not know. It takes that only from a write in parts that may have lain past the end.
+
+## The changes after that
+
+The same reader read the changes that others made to `tests` from `4df1c824` to `dc19bbf0`. The verdicts rest on reading. It did not read the new files in full.
+
+| Test or rule | Verdict | Why |
+|-|-|-|
+| `test_what_was_derived_before_the_models_write_is_hidden_and_not_lost`, and the late writes of the random stories | Looser | After a `resize`, any late write had to stay hidden. Now the writer first reads the old step in the same process. One that got the old cells elsewhere is no longer covered, and counts as the model. That is the price of showing a late variable that the model writes first. |
+| The random stories' `append` and `resize` | Looser | The old seeds now skip a step that has been taken once, if the steps order no variable. The wider stories are new, and catch three planted bugs. |
+| `BringsBackNoLateStepThatItHadReplaced` | Looser from level 7 | A late step that was only withdrawn had to come back, and must now stay hidden, as in 0.7.0. |
+| The simulator's operator | Looser, and right | The seeds' archive has no identity, so it now vouches whenever an object of `cluster/` was lost. It still checks what the nodes wait for. [Seed 208](../old-seeds.md) was such a story. |
+| `LoadMeterTest`, two tests | Another workload | One now has slight copies, and the other readers that keep to one step. The policy has changed, and two new tests hold the old workloads to it. |
+| A killed mirror's late requests | Looser by one key | The comparison with a fresh mirror leaves out the new list of former arrays. All cells are still compared. |
+| Weights of a snapshot of one array | As strict, of another rule | The expected failure wanted the right mean. Its successors want that while the labels are the same, and otherwise a refusal. |
+| The expected failures of restarts, dask, late packings and late deletions | Stricter | Their cases must now pass, and new ones hold what is left. |
+| `OneBadDisk`, `BusyDisks` | Stricter | The real limit of 18% holds again, on 16 seeds. |
+| `ChunkCells.TravelMaskedAndRefuseDamage`, and the fixtures of grants and of the detector | As strict or stricter | They have more cases, and the old ones are unchanged. |
+
+`NoisyHosts` and `BusyDisks` put limits on what a few seeds give. They cannot fail by chance on one tree, but an unrelated change may move their figures.
