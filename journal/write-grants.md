@@ -10,6 +10,7 @@ same node. The roofline is the nodes' links, with two compressed copies, and a q
 
 **The receiver grants.** Before each message of a write of over 256 KiB, the client asks, on the connection that the cells will take. The
 node keeps a fair queue and 4 MiB of credit. That grows, up to 64 MiB, while messages arrive within 20 ms of the shortest round trip.
+[A later rule](credit-that-fills-the-link.md) has replaced that one.
 
 | Choice | Why |
 | --- | --- |
