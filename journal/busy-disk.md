@@ -98,7 +98,7 @@ With all jobs, the loads now stay near those of the run in memory, however late 
 here, and in the pause's runs the cores were full. In the simulator, jobs are calm again 2 s after a pause has ended.
 
 Nodes still load about 370 MB/s, so the aim of coming near Belady was missed too. The replay above suggests that about
-190 is possible, and the rest has not been explained. Only the change to eviction was timed alone. On a smaller cluster in
+190 is possible. [A later trace](disk-bytes.md) explains the rest. Only the change to eviction was timed alone. On a smaller cluster in
 the simulator, the rule for spreading and that change together took the loads for each read from 0.47 to 0.18.
 
 ## Not done
