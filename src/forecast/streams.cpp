@@ -1,4 +1,5 @@
 #include "forecast/streams.h"
+#include "tiers/common/probe.h"
 
 #include <fmt/format.h>
 
@@ -197,7 +198,7 @@ Reach Streams::ReachOf(const ReaderStream& stream) {
   reach.claim = std::min(std::max(reads(kLoadChance / 2), evidence + 2), reach.claim);
   reach.even = reads(0.5);
   reach.past_disk = !PaysToCopy(disk, archive);
-  reach.load = reads(LeastChance(disk));
+  reach.load = reads(Trying(8) ? 0.6 : LeastChance(disk));
   reach.fetch = reads(loads_.overdrawn() ? kSureChance : LeastChance(archive));
   // A few long sweeps fill the store by themselves, and to hold them back would only empty it.
   const std::int64_t its_part =

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstdlib>
 
 #include "base/time.h"
 
@@ -35,6 +36,8 @@ inline constexpr double kFullFrom = 0.9;
 // quicker than an archive with room to spare would pay twice for each, and keep its readers
 // waiting.
 inline bool PaysToCopy(const Outlook& disk, const Outlook& archive) {
+  static const bool strict = getenv("UPX") && (atoi(getenv("UPX")) & 2);
+  if (strict) return disk.busy <= kMostBusyToWaste;
   return disk.busy <= kMostBusyToWaste || 4 * disk.lead <= archive.lead ||
          archive.busy >= kFullFrom;
 }
