@@ -4,6 +4,16 @@ from pathlib import Path
 d = Path(sys.argv[1]); run = json.loads((d / "run").read_text().splitlines()[-1])
 origin, warm, calls = pickle.loads((d / "calls").read_bytes())
 end = 3 * warm; T = end - warm; MB = 1.49
+head, *jobs = map(json.loads, (d / "w").read_text().splitlines())
+side = head["array"]["chunks"][3]; K = (256 // side) ** 2
+ops = {j["client"]: iter([o["read"] for o in j["ops"] if "read" in o]) for j in jobs}; true = C.defaultdict(list)
+for c, kind, step, b, e, think in sorted(calls, key=lambda c: c[3]):
+    if step is not None: continue
+    v, t, _, y, x = next(ops[c])
+    for i in range(y[0] // side, (y[1] - 1) // side + 1):
+        for j in range(x[0] // side, (x[1] - 1) // side + 1): true[t[0], v[0] * 8 + i * 4 + j].append(e)
+for v in true.values(): v.sort()
+def wanted(k, a, b): i = bisect.bisect(true[k], a); return i < len(true[k]) and true[k][i] < b + 0.6
 def cls(s): return "h" if s < 115 else "r" if s < 192 else "n"
 n = C.Counter(); per = []; mem = []
 def belady(reads, cap):
@@ -24,10 +34,11 @@ for f in sorted(d.glob("[0-9]*")):
     for w, t, k, a, b, c, e in ev:
         if w == "R": R[k].append(t)
     for w, t, k, a, b, c, e in ev:
+        if w[0] in "DA": a *= K
         on = warm <= t < end
         if w == "E":
             gone[k] = t
-            if k in born and not a and born[k][1]: n["unused_" + cls(k[0])] += MB
+            if k in born and born[k][1] and not wanted(k, born[k][0], t): n[("guessed_" if a else "unused_") + cls(k[0])] += MB
         if w == "S":
             staged.add(k); n["spec" if a else "staged"] += on * MB
         if w == "A":
@@ -53,7 +64,7 @@ for f in sorted(d.glob("[0-9]*")):
     mem.append([sum(m[i] for m in ms) / len(ms) / 1e6 for i in range(3)])
 s = run["store_timed"]
 print("stall", run["stall_share"], list(run["stall_share_from"].values()), "step", run["step_ms"]["p50"], "cores", run["busy_cores"], "len", run["length_s"], "wrong", run["wrong_reads"], run["failed_ops"])
-print("GB", {k: round(s.get(k + "_bytes", 0) / 1e9, 2) for k in ("device", "loaded", "archive_read", "journal_written", "disk_read", "disk_cache_written")}, "helped", s["helped_reads"])
+print("GB", {k: round(K * s.get(k + "_bytes", 0) / 1e9, 2) for k in ("device", "loaded", "archive_read", "journal_written", "disk_read", "disk_cache_written")}, "helped", s["helped_reads"])
 print(" ".join(f"{k}={v / T:.0f}" for k, v in sorted(n.items())))
 print("node", *per, "img/limit/used", *(round(sum(x)) for x in zip(*mem)), *(f"{k}={sum(v) / len(v):.0f}" for k, v in st.items()))
 W = C.Counter(); nth = C.Counter(); total = 0; period = warm / 3
