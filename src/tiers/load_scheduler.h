@@ -31,13 +31,14 @@ class LoadScheduler {
   // never shut for a trial.
   enum class Store : std::uint8_t { kDistant, kDisk };
 
-  explicit LoadScheduler(Store store = Store::kDistant);
+  // The `other` store has the same blocks, and must outlive this.
+  explicit LoadScheduler(Store store = Store::kDistant, const LoadScheduler* other = nullptr);
 
   // What a load counts for in the window.
   static std::int64_t CostOf(std::int64_t bytes);
 
   // Hold it while that many bytes are loaded. A prefetch is `due` when its reader is expected, and
-  // never if it has none.
+  // never if it has none. The wait ends with an empty permit once the store `IsOutrun`.
   Task<Semaphore::Permit> Turn(std::int64_t bytes, MonotonicTime due = MonotonicTime::min());
   // Hold it while a read of several loads is under way. Each user has just enough of them begun to
   // fill the window, and at most `most_bytes`, so what is begun ends soon.
@@ -64,6 +65,9 @@ class LoadScheduler {
   Progress progress() const;
   // Whether it has been silent for far longer than a load takes.
   bool stalls() const;
+  // Whether it is at work, and so late that no prefetch can hide it, while the other is known to be
+  // quicker and has room. An idle store never is, so its next load shows whether it has recovered.
+  bool IsOutrun() const;
   // A request that takes this long may hang.
   Duration patience() const;
   // Whether requests have long gone unanswered, as on a hard mount, which never reports an error.
@@ -98,6 +102,7 @@ class LoadScheduler {
   // Whether several users or ranks have lately asked for turns.
   bool has_rivals() const { return turns_ < rivals_until_turn_; }
   bool Admits(const Requester& requester, std::int64_t cost, bool owed) const;
+  Task<std::optional<Semaphore::Permit>> AcquireUnlessOutrun(std::int64_t cost, MonotonicTime due);
   MonotonicTime HedgeAt(std::int64_t bytes);
   Latency& LatencyOf(std::int64_t bytes);
   double queue() const;
@@ -108,6 +113,7 @@ class LoadScheduler {
   Task<> MeasureLag();
 
   const Store store_;
+  const LoadScheduler* const other_;
   Semaphore window_;
   Semaphore begun_{0, Semaphore::Beside::kSameUser};
   std::map<std::pair<std::uint64_t, Stage>, Semaphore> lanes_;
@@ -122,13 +128,14 @@ class LoadScheduler {
   std::array<Latency, 64> latencies_{};  // By the logarithm of the size.
   double usual_s_ = 0;                   // Whatever the size.
   double noise_share_ = 0;               // Of that.
-  double unqueued_s_ = 0;                // Of the last request.
-  double usual_cost_ = 1;                // Of a turn.
-  double mean_delay_ = 1;                // A multiple of the unqueued time.
-  double calm_delay_ = 1;                // The mean delay that counts as no queue.
-  double late_share_ = 0;                // Of requests.
-  double prompt_share_ = 1;              // Of the time.
-  Duration own_lag_{};                   // How late this thread has lately woken.
+  double last_s_ = 0;
+  double unqueued_s_ = 0;    // Of the last request.
+  double usual_cost_ = 1;    // Of a turn.
+  double mean_delay_ = 1;    // A multiple of the unqueued time.
+  double calm_delay_ = 1;    // The mean delay that counts as no queue.
+  double late_share_ = 0;    // Of requests.
+  double prompt_share_ = 1;  // Of the time.
+  Duration own_lag_{};       // How late this thread has lately woken.
   std::optional<Trial> trial_;
   bool opening_ = true;    // It has yet to meet a queue.
   double hedges_ = 0;      // That it may yet send.

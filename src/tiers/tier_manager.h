@@ -39,8 +39,8 @@ class TierManager {
   // Each attached array has its own, so that a slow or stalled source holds up no other.
   LoadScheduler& SourceScheduler(ArrayId array);
 
-  // From the disk if a sound copy is there, or else from the archive, leaving one on the disk.
-  // Concurrent calls share the request.
+  // From the disk if a sound copy is there, unless the disk is stuck or crawls. Or else from the
+  // archive, leaving one on a disk that has time for it. Concurrent calls share the request.
   Task<Result<Loaded>> Load(std::shared_ptr<const Layout> layout, ChunkKey chunk,
                             ArchivedImage where);
 
@@ -86,6 +86,9 @@ class TierManager {
  private:
   Policy::Options WithOutlook(Policy::Options options);
   DiskCache::Hooks DiskHooks();
+  bool CopiesToDisk() const;
+  Task<Result<std::shared_ptr<HeldBlock>>> FetchPastDisk(ChunkKey chunk, ArchivedImage where,
+                                                         bool merge);
   Task<Result<std::shared_ptr<HeldBlock>>> FetchShared(ChunkKey chunk, ArchivedImage where,
                                                        bool merge);
   Task<Result<std::shared_ptr<HeldBlock>>> FetchAndHold(ChunkKey chunk, ArchivedImage where,
@@ -96,7 +99,7 @@ class TierManager {
 
   Runtime& runtime_;
   ScheduledArchive& archive_;
-  LoadScheduler disk_scheduler_{LoadScheduler::Store::kDisk};
+  LoadScheduler disk_scheduler_{LoadScheduler::Store::kDisk, &archive_.scheduler()};
   std::map<std::uint64_t, LoadScheduler> source_schedulers_;
   MergedReads merged_reads_;
   Policy policy_;

@@ -96,6 +96,56 @@ TEST(Overload, ASharedLoadOutlivesTheReaderThatBeganIt) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+// Both steps are on the disks alone. Then all disks stop, under a read of the first step.
+class StuckDisks : public testing::Test {
+ protected:
+  static constexpr Duration kPause = 3s;
+
+  static NodeOptions Options() {
+    NodeOptions options = Scenario::Nodes(3);
+    options.prefetch = "off";
+    return options;
+  }
+
+  StuckDisks() {
+    GoCold(scenario_, reader_, 1ms);
+    TimeOf(scenario_, scenario_.Read(reader_, scenario_.array.Slab(0, 2)));
+    scenario_.world.RunFor(2s);
+    EXPECT_TRUE(scenario_.world.Run(Evict(scenario_.testbed.client, false)).ok());
+    for (Machine& machine : scenario_.cluster.machines) machine.disk.PauseReads(kPause);
+    std::ignore = scenario_.Read(scenario_.AddUser("first"), scenario_.array.Slab(0, 1));
+    scenario_.world.RunFor(300ms);
+  }
+
+  Duration TimeOfSecondStep() {
+    return TimeOf(scenario_, scenario_.Read(reader_, scenario_.array.Slab(1, 2)));
+  }
+
+  Scenario scenario_{Options(), 1, Maps()};
+  User& reader_ = scenario_.AddUser("reader");
+};
+
+TEST_F(StuckDisks, ArePassedByWayOfTheArchiveUntilTheyRecover) {
+  EXPECT_LT(TimeOfSecondStep(), kPause / 10);
+  scenario_.world.RunFor(2 * kPause);
+  const auto read_from_archive = [&] {
+    const std::int64_t before = Total(scenario_, "archive_read_bytes");
+    EXPECT_TRUE(scenario_.world.Run(Evict(scenario_.testbed.client, false)).ok());
+    TimeOf(scenario_, scenario_.Read(reader_, scenario_.array.Slab(0, 2)));
+    return Total(scenario_, "archive_read_bytes") - before;
+  };
+  read_from_archive();  // It may take a few loads to show that the disks are quick again.
+  EXPECT_EQ(read_from_archive(), 0);
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(StuckDisks, StillServeIfTheArchiveHangsToo) {
+  scenario_.cluster.archive.conditions.latency = {20s, 20s};
+  EXPECT_LT(TimeOfSecondStep(), 2 * kPause);
+  scenario_.cluster.archive.conditions = {};
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
 TEST(Overload, AHungArchiveStopsOnlyColdReadsAndIsReported) {
   NodeOptions options = Scenario::Nodes(3);
   options.memory_bytes = 256 * kKiB;
