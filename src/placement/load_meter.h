@@ -32,7 +32,10 @@ class LoadMeter {
   void NoteWait(bool late) { ++(late ? late_ : timely_); }
 
   double Load(MonotonicTime now) { return load_ / WeightAt(now); }
-  void NoteMean(double mean, std::uint32_t nodes, MonotonicTime now);
+  // The part of the readers that have found this node late, since the last mean.
+  double LatePart() const;
+  // `usual_late` is that part on a typical node. No reader can escape so much by moving.
+  void NoteMean(double mean, std::uint32_t nodes, MonotonicTime now, double usual_late = 0);
   // Whether copies of chunks would displace others, here and so probably on the other nodes.
   void NoteMemory(bool is_short) { memory_is_short_ = is_short; }
   // The part of its spread readers that should move on to their next holder.
@@ -44,6 +47,7 @@ class LoadMeter {
     MonotonicTime crowded_until{};
     double load = 0;  // On all of its holders together.
     std::bitset<256> readers = {};
+    std::bitset<256> steps = {};  // Only for a tile.
   };
 
   // Instead of fading all that it has counted, it weighs later counts more.

@@ -27,7 +27,7 @@ class Spreader {
   Caller& caller_;
   MemoryCache& memory_;
   LoadMeter meter_{options_.least_crowd};
-  std::map<MemberId, double> loads_;
+  std::map<MemberId, pb::Load> loads_;
 };
 
 }  // namespace upwell

@@ -33,9 +33,19 @@ TEST_F(LoadMeterTest, APopularTileWidensThoughItsReadersAreAtDifferentSteps) {
 }
 
 TEST_F(LoadMeterTest, OnlyAVeryPopularTileIsWorthCopiesThatDisplaceOthers) {
-  EXPECT_EQ(Play(101, 1, false, 1).width, 2);
+  EXPECT_EQ(Play(101, 1, true, 1).width, 2);
   meter_.NoteMemory(true);
-  EXPECT_EQ(Play(101, 1, false, 1).width, 0);
+  EXPECT_EQ(Play(101, 1, true, 1).width, 0);
+  EXPECT_EQ(Play(101, 1, true, 0.35).width, 4);
+}
+
+TEST_F(LoadMeterTest, SweepsAreWorthCopiesThatDisplaceOthersOnlyIfSheddingIsNotEnough) {
+  meter_.NoteMemory(true);
+  EXPECT_EQ(Play(101, 1, false, 0.35).width, 0);
+  for (int period = 0; period < 2; ++period) {
+    for (int i = 0; i < 100; ++i) meter_.NoteWait(true);
+    meter_.NoteMean(meter_.Load(now_), 16, now_ += 4s);
+  }
   EXPECT_EQ(Play(101, 1, false, 0.35).width, 4);
 }
 
