@@ -117,6 +117,10 @@ def replay(
     idle_cores = (idle_core_seconds() - idle_s) / (time.monotonic() - origin - warmup_s)
     end = {"archive": archive.counters(), "store": store.stats()}
     archive.throttle(on=False)
+    if "UPTRACE" in os.environ:
+        import pickle
+        rows = [(c.client, c.kind, c.step, c.begin, c.end, c.think) for c in calls]
+        Path(os.environ["UPTRACE"], "calls").write_bytes(pickle.dumps((origin, warmup_s, rows)))
 
     steps = whole_steps(calls, writes)
     for index, pipe in enumerate(pipes):  # Read back each new step, whole, to find lost updates.

@@ -69,7 +69,7 @@ class UpwellOnBusyDisk(UpwellOverTls):
         del os.environ["LD_PRELOAD"]
 
     def end_warm_up(self) -> None:
-        self.control()[0] = self.rate_bytes_per_s
+        self.control()[0] = self.rate_bytes_per_s // int(os.environ["SMALLER"]) ** 2
 
     def stats(self) -> Json:
         return {**super().stats(), "device_bytes": int(self.control()[2])}
