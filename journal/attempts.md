@@ -59,5 +59,5 @@ A leader's entry keeps 32 bytes for each of its last eight turns. No speed was m
 - **A ticket for a new step of a variable of another order** is refused only if another commit has published that step. The log lists the written boxes of new steps only along an array's order. To refuse it whenever the step has been added would stop a job that commits its own tickets one by one.
 - **A step of over a million chunks** cannot be emptied in one commit. It takes writes, keeps its old cells, and is published only once they have been covered. To empty it, stores would have to keep a box in place of an image for each chunk.
   To clear only the chunks that were written would mend a sparse step alone, and the log forgets those boxes when a step is published.
-- **Means that are one short, and finer nests in `latest`, windows and cycles.** The log reads no cells, so it knows no times, and the client can only guess a member's pairing from lengths. Both need a declaration in `set_members`, which is a new option. It was not tried.
+- **Means that are one short, and finer nests in `latest` and windows.** The log reads no cells, so it knows no times, and the client can only guess a member's pairing from lengths. Both need a declaration in `set_members`, which is a new option. [Telling the log the times was tried](finer-nests-in-cycles.md).
 - **A restart from 0.6.0 that was still under way at level 7** has no marks, like one with `keep_cells`, so it stays kept.

@@ -25,7 +25,7 @@ As many earlier cycles count as the group keeps, so that one which was cut short
 
 ## What it costs
 
-If a nest becomes shorter for good, call `finish()` on as many cycles as the group keeps. If its length alternates, the shorter cycles do not finish, and the next long one frees them.
+If a nest becomes shorter for good, two cycles stay unfinished. At first all later ones did, as the tester found. Now two in a row that stop at the same length set the measure, so a nest that dies twice at the same step lowers it too. If its length alternates, the shorter cycles do not finish, and the next long one frees them.
 Once all else is there, each publish of the nest looks through the earlier cycles. That was not timed.
 
 ## What is left

@@ -65,6 +65,15 @@ def test_one_finish_tells_that_a_nest_is_shorter_from_now_on(store, cycles):
     assert cycles.cycles == ["run3"]
 
 
+def test_two_cycles_that_agree_tell_that_a_nest_is_shorter_from_now_on(store, cycles):
+    for number, last in enumerate([12, 6, 8, 8]):
+        forecast(store, cycles, f"run{number}", [0, 6, 12], range(0, last + 2, 2))
+    _, nest = forecast(store, cycles, "run4", [0, 6, 12], [0, 2, 4, 6])
+    assert len(cycles.cycles) == 5
+    add(nest, 8)
+    assert cycles.cycles == ["run4"]
+
+
 def test_the_nests_of_members_are_awaited_too(store, cycles):
     cycles.set_cycles("run%n", steps=3, members="m0", count=1)
     forecast(store, cycles, "run1/m0", [0, 6, 12], range(0, 14, 2))

@@ -143,6 +143,8 @@ void SortOldestFirst(std::vector<CycleInfo>& cycles) {
 struct NestSteps {
   std::int64_t own = 0;
   std::int64_t of_run = 0;  // Of the nearest run above it.
+
+  bool operator==(const NestSteps&) const = default;
 };
 
 // How many steps have been published in each run that lies below another, by its path in the cycle.
@@ -164,7 +166,8 @@ std::map<std::string, NestSteps> NestsOf(const Catalog& catalog, const std::stri
   return nests;
 }
 
-// The newest finished cycles before it, as many as the group keeps and at least one.
+// The newest finished cycles before it, as many as the group keeps and at least one. But if the two
+// just before it have stopped at the same shorter nests, that is taken for their new length.
 std::vector<std::string> Forerunners(const Catalog& catalog, const std::string& cycle,
                                      const CycleRule& rule) {
   const std::string group = ParentOf(cycle);
@@ -172,11 +175,18 @@ std::vector<std::string> Forerunners(const Catalog& catalog, const std::string& 
   std::vector<CycleInfo> cycles;
   for (const std::string& child : ChildrenOf(catalog, group))
     AddCycle(child, AttributesOfChild(catalog, child), rule, cycles);
+  std::erase_if(cycles, [&](const CycleInfo& one) { return one.order >= own; });
   SortOldestFirst(cycles);
+  if (cycles.size() >= 2 && !cycles.back().finished) {
+    const std::string last = fmt::format("{}/{}", group, cycles.back().name);
+    const std::string before = fmt::format("{}/{}", group, cycles[cycles.size() - 2].name);
+    if (NestsOf(catalog, last) == NestsOf(catalog, before) && HasAllSteps(catalog, last, rule))
+      return {last};
+  }
   const std::int64_t kept = DeclarationsIn(*catalog.groups.at(group)).retained_cycles;
   std::vector<std::string> names;
   for (const CycleInfo& one : cycles | std::views::reverse) {
-    if (one.finished && one.order < own && (names.empty() || std::ssize(names) < kept))
+    if (one.finished && (names.empty() || std::ssize(names) < kept))
       names.push_back(fmt::format("{}/{}", group, one.name));
   }
   return names;
