@@ -34,6 +34,7 @@ A second tester, also a model, then found two gaps. A float32 coordinate noted n
 **Between two floats.** An exact time that was written by index, or by a rerun from C, C++ or Fortran, between two float32 times still counted as a float. We had thought that the note would have to list each float.
 It need only list those exact times, which are rare. The C++ client now takes each new time that would be misread out of the note, in the commit that stores it. A number that is stored already keeps its meaning, so a rerun may write its floats again.
 Python marks the writes whose times it has judged itself. Only a write of a time that would be misread costs more: it reads the stored times, and fails with `kShapeChanged` if another client edits the note just then.
+A ticket or a rank commits its note beforehand, since a tester found that two parts' edits refused each other. An append of floats between the two commits may take that note out again.
 
 **Open.** In a series of an older release, an exact time that came first has the same bytes and notes as a float, so no rule can tell them apart. To refuse each upsert that matches only by rounding would refuse all of that series' real floats.
 

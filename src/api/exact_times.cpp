@@ -14,12 +14,14 @@
 #include "base/status.h"
 #include "client/cluster/metadata.h"
 #include "client/read/read.h"
+#include "client/write/write.h"
 #include "grid/cell_types.h"
 
 namespace upwell {
 namespace {
 
 constexpr double kExactMarginS = 1e-5;  // As Python's MARGIN_S.
+constexpr int kTriesOfNote = 100;       // Each is lost only to another client's success.
 
 std::set<long double> CountsIn(const ArraySpec& spec, std::span<const std::byte> cells) {
   std::set<long double> counts;
@@ -89,9 +91,26 @@ std::string WithExactTimes(const std::string& note, const std::map<long double, 
   return nlohmann::json(spans).dump();
 }
 
+// None if the note is right as it is.
+Task<Result<std::optional<Edit>>> EditOfNote(Client& client, const Transaction& transaction,
+                                             ArrayId id) {
+  UPWELL_CO_LET(fresh, co_await RefreshArray(client, id));
+  const auto facts = fresh->facts();
+  auto misread = MisreadIn(transaction, facts->info);
+  // The same number as a stored float is that float, as when a rerun writes its times again.
+  UPWELL_CO_LET(stored, co_await StoredCounts(client, facts->info));
+  std::erase_if(misread, [&](const auto& time) { return stored.contains(time.first); });
+  if (misread.empty()) co_return std::optional<Edit>();
+  const std::string note = SpecAfter(transaction, facts->info).attributes[kExactNote];
+  co_return std::optional<Edit>(
+      edit::SetAttributes{.array = Raw(id),
+                          .set = {{kExactNote, WithExactTimes(note, misread)}},
+                          .expected = {{kExactNote, note}}});
+}
+
 }  // namespace
 
-Task<Status> NoteExactTimes(Client& client, const Transaction& transaction,
+Task<Status> NoteExactTimes(Client& client, const Transaction& transaction, bool is_part,
                             std::optional<Transaction>& noted) {
   std::set<ArrayId> written;
   for (const BoxWrite& write : transaction.writes) {
@@ -110,19 +129,19 @@ Task<Status> NoteExactTimes(Client& client, const Transaction& transaction,
         MisreadIn(transaction, seen->info).empty()) {
       continue;
     }
-    UPWELL_CO_LET(fresh, co_await RefreshArray(client, id));
-    const auto facts = fresh->facts();
-    auto misread = MisreadIn(transaction, facts->info);
-    // The same number as a stored float is that float, as when a rerun writes its times again.
-    UPWELL_CO_LET(stored, co_await StoredCounts(client, facts->info));
-    std::erase_if(misread, [&](const auto& time) { return stored.contains(time.first); });
-    if (misread.empty()) continue;
-    const std::string note = SpecAfter(transaction, facts->info).attributes[kExactNote];
-    if (!noted) noted = transaction;
-    noted->edits.emplace_back(
-        edit::SetAttributes{.array = Raw(id),
-                            .set = {{kExactNote, WithExactTimes(note, misread)}},
-                            .expected = {{kExactNote, note}}});
+    for (int tries = 1;; ++tries) {
+      UPWELL_CO_LET(edit, co_await EditOfNote(client, transaction, id));
+      if (!edit) break;
+      if (!is_part) {
+        if (!noted) noted = transaction;
+        noted->edits.emplace_back(*edit);
+        break;
+      }
+      const Transaction ahead{.edits = {*edit}};
+      const Status done = (co_await Commit(client, ahead)).status();
+      if (done.ok()) break;
+      if (done.code() != Code::kShapeChanged || tries == kTriesOfNote) co_return done;
+    }
   }
   co_return Status();
 }

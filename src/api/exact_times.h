@@ -11,7 +11,9 @@ namespace upwell {
 // A coordinate that has taken float32 times notes between which of them all cells are such floats.
 // This takes each new time that would be misread there out of that note, in the commit that stores
 // it. `noted` is the transaction as it will be committed, or is empty while that needs no change.
-Task<Status> NoteExactTimes(Client& client, const Transaction& transaction,
+// For one that `is_part` of a commit, the note is committed first, since other parts may edit it
+// too.
+Task<Status> NoteExactTimes(Client& client, const Transaction& transaction, bool is_part,
                             std::optional<Transaction>& noted);
 
 }  // namespace upwell

@@ -426,3 +426,15 @@ def test_an_older_releases_exact_time_is_not_taken_for_a_float(store, name, url)
     edits.set_attributes(store[name]["time"]._native.info().id, "", {}, ["upwell:exact"])
     store._session.writer().commit(edits)
     assert len(upsert_each(url, [TEN_PAST])) == 3
+
+
+def test_two_tickets_each_write_an_exact_time_between_float32_ones(store, name, url):
+    rough = "time", np.float32([ODD_DAY - 1, 28128, 28129, ODD_DAY + 2]), DAYS_1950
+    upwell.to_upwell(xr.decode_cf(xr.Dataset({"level": ("time", [7] * 4)}, {"time": rough})), url)
+    tickets = []
+    for day in range(2):
+        with store.prepare() as part:
+            part.write(store[name]["time"], 1 + day, ODD_DAY + day)
+        tickets.append(part.ticket)
+    store.commit(tickets)
+    assert upsert_each(url, [TEN_PAST, TEN_PAST + pd.Timedelta("1D")]) == [7, 7, 7, 7, 0, 1]
