@@ -220,11 +220,14 @@ def _labels_at_its_version(handle: Any, dim: str) -> Any:
             return None
     live = replace(session, snapshot=None, temporary=False)
     try:
-        labels = labels_of(type(handle)(live, live.open_array(then.id)), dim, dim)
-        now = live.list(_native.reference(then.spec.name, then.id), 0, missing_ok=False)
+        now = type(handle)(live, live.open_array(then.id))
+        labels, coordinate = labels_of(now, dim, dim), coordinate_of(now, dim, dim)
+        named = then if coordinate is None else coordinate.info()
+        listed = live.list(_native.reference(named.spec.name, named.id), 0, missing_ok=False)
+        restarts = now._native.refresh().restarts
     except NotFound:
         return _LOST
     # Each of these also rises for other reasons.
-    if now.arrays[0].restarts != then.restarts and now.reused_at > session.snapshot.info.version:
+    if restarts != then.restarts and listed.reused_at > session.snapshot.info.version:
         return _LOST
     return labels if labels is None else labels[: handle.shape[handle.dims.index(dim)]]

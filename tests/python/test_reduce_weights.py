@@ -166,3 +166,13 @@ def test_a_snapshot_of_one_array_is_refused_once_its_labels_have_changed(
         pair = {last: store[f"{name}/sea/{last}"] for last in ("sst", "south")} | {older: old}
         with pytest.raises(ValueError, match="snapshot of its group"):
             pair["sst"].reduce("mean", weights=pair["south"])
+
+
+def test_a_snapshot_of_one_array_outlasts_new_labels_of_another_dimension(store, name, sea):
+    sea.create_array("time", 0, "i8", dims="time")
+    heat = sea.create_array("heat", (0, 3), "f8", dims=("time", "lat"))
+    sea.append({"time": [0, 6], "heat": [[1, 2, 3]] * 2})
+    with heat.snapshot() as old:
+        sea.unpublish(1)
+        sea.append({"time": 3, "heat": [4, 5, 6]})
+        assert old.reduce("mean", "lat", weights=store[f"{name}/flipped/south"]).tolist() == [1, 1]
