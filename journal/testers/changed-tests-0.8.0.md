@@ -85,7 +85,7 @@ The simulator's witness gained one allowance. Seed 958 met the documented refusa
 
 ## The changes after that
 
-The same reader read the changes that others made to `tests` from `4df1c824` to `dc19bbf0`. The verdicts rest on reading. It did not read the new files in full.
+The same reader read the changes that others made to `tests` from `4df1c824` to `afe9939f`. The verdicts rest on reading. It did not read the new files in full.
 
 | Test or rule | Verdict | Why |
 |-|-|-|
@@ -96,7 +96,7 @@ The same reader read the changes that others made to `tests` from `4df1c824` to 
 | `LoadMeterTest`, two tests | Another workload | One now has slight copies, and the other readers that keep to one step. The policy has changed, and two new tests hold the old workloads to it. |
 | A killed mirror's late requests | Looser by one key | The comparison with a fresh mirror leaves out the new list of former arrays. All cells are still compared. |
 | Weights of a snapshot of one array | As strict, of another rule | The expected failure wanted the right mean. Its successors want that while the labels are the same, and otherwise a refusal. |
-| The expected failures of restarts, dask, late packings and late deletions | Stricter | Their cases must now pass, and new ones hold what is left. |
+| The expected failures of restarts, dask, exact times, late packings and late deletions | Stricter | Their cases must now pass, and new ones hold what is left. |
 | `OneBadDisk`, `BusyDisks` | Stricter | The real limit of 18% holds again, on 16 seeds. |
 | `ChunkCells.TravelMaskedAndRefuseDamage`, and the fixtures of grants and of the detector | As strict or stricter | They have more cases, and the old ones are unchanged. |
 
