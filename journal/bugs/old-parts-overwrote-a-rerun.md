@@ -12,6 +12,6 @@
 
 **Cost.** After a failover, ranks may be refused for a restart that came just before their parts. So may a ticket that outlives eight turns. Tickets for a new step that overlap, or interleave by strides, must be in one commit.
 
-**Open.** A ticket of another order still lands in a step that another client has added and not yet published. [The design](../attempts.md#what-stays-open) says why.
+**Open.** The history lists the boxes of only 16 steps, so a ticket that has missed more is not checked. A tester's own tiles were refused before that. A ticket of another order still lands in a step that another client has added and not yet published. [The design](../attempts.md#what-stays-open) says why.
 
 **Tests.** `test_a_ticket_lands_only_in_the_step_that_it_was_made_for`, `test_a_ticket_for_a_new_step_spares_one_that_another_client_is_writing`, and `WaitingRank` in the scenarios.

@@ -12,8 +12,8 @@ import sys
 from pathlib import Path
 
 import pytest
-from rerun_model import FORCING, BrokenRuleError
-from rerun_stories import Player, draw_story, draw_wider_story, indices
+from rerun_model import FORCING, WHOLE, BrokenRuleError
+from rerun_stories import Layout, Player, draw_story, draw_wider_story, indices
 
 import upwell
 
@@ -127,10 +127,17 @@ class EmptiesForSlowRanks(Player):
 
 @pytest.mark.parametrize(
     ("player", "rule"),
-    [(DerivesUnseen, "mix"), (WritesLateFirstUntaken, "hidden"), (EmptiesForSlowRanks, "loss")],
+    [(WritesLateFirstUntaken, "hidden"), (EmptiesForSlowRanks, "loss")],
 )
 def test_a_planted_bug_is_caught_by_a_wider_story(store, player, rule):
     assert any(is_caught(store, draw_wider_story(seed), player, rule) for seed in range(60))
+
+
+def test_a_read_that_is_not_told_is_caught(store):
+    """Few stories show it, since the checks themselves read."""
+    writes = [("write", path, 2, WHOLE, "index") for path in ("k", "sst")]
+    moves = [("make",), ("unpublish", 2), *writes, ("publish", 2)]
+    assert is_caught(store, (Layout({"sst": "time"}, {"k": "time"}), moves), DerivesUnseen, "mix")
 
 
 def search(store, seeds):

@@ -85,6 +85,16 @@ def test_a_job_that_has_read_a_step_before_its_rerun_must_read_it_again(
     assert opened(run).kelvin[:, 0].values.tolist() == [273, 279, 285, 273]
 
 
+def test_a_job_need_not_read_all_of_its_variables_again(store, name, analyst):
+    run, theirs = pair(store, name, "time"), analyst[name]
+    array = late(theirs)
+    opened(theirs).load()
+    run.unpublish(2)
+    run.append({"time": 12, "sst": np.full(4, 2), "salt": np.full(4, 2)})
+    array[2] = theirs["sst"][2]
+    assert (opened(run).late[2] == 2).all()
+
+
 @pytest.mark.parametrize("order", ORDERS)
 @pytest.mark.parametrize("first", [1, 3])
 def test_a_rank_that_unpublishes_after_the_others_have_published_erases_no_tile(
@@ -154,6 +164,18 @@ def test_a_jobs_tickets_for_a_new_step_commit_one_by_one(store, run):
     for ticket in tickets:
         store.commit([ticket])
     assert run["sst"][4].tolist() == [24] * 4
+
+
+def test_a_jobs_tickets_for_many_new_steps_commit_one_by_one(store, name):
+    array, tickets = store.create_array(name, (0, 2), "f4", dims=("time", "x")), []
+    for x, step in np.ndindex(2, 20):
+        with store.prepare() as part:
+            part.resize(array, time=20)
+            part.write(array, (step, x), 7)
+        tickets.append(part.ticket)
+    for ticket in tickets:
+        store.commit([ticket])
+    assert (array[:] == 7).all()
 
 
 def unpublish_around(run, step, work):

@@ -31,8 +31,9 @@ RangeSet StepsWritten(const CommittedWrite& write, const Series& late) {
   return steps;
 }
 
-Status FollowRead(const Series& source, const Series& late, const RangeSet& steps,
-                  Version last_turn, AttemptBook& book) {
+// Gives the steps that the model has written again since the read.
+RangeSet FollowRead(const Series& source, const Series& late, const RangeSet& steps,
+                    Version last_turn, AttemptBook& book) {
   const RangeSet turned = TurnedSince(source, last_turn) & steps;
   const RerunMarks& marks = source.array->steps.RerunAlong(source.axis);
   if (turned.empty() && ((marks.asked.value_or(RangeSet()) | marks.superseded) & steps).empty())
@@ -44,11 +45,7 @@ Status FollowRead(const Series& source, const Series& late, const RangeSet& step
     return {};
   const RangeSet awaited = (*read)->asked() & steps;
   sheet.asked() = sheet.asked() | awaited;
-  if ((turned - awaited).empty()) return {};
-  return Error(Code::kInvalidArgument,
-               "the run has restarted at step {} since this process read that step, so what it "
-               "writes to '{}' may be derived from the old run; read the step again",
-               (turned - awaited).runs().begin()->first, late.array->spec.name);
+  return turned - awaited;
 }
 
 }  // namespace
@@ -75,6 +72,7 @@ void BeginLateWrite(const Range& steps, AttemptBook::Run& run, AttemptSheet& lat
 
 Status FollowReads(const Catalog& before, const CommittedWrite& write, AttemptBook& book) {
   std::map<Renewal::Place, RangeSet> written;  // Thousands of ranks may each tell of their reads.
+  std::map<Renewal::Place, RangeSet> stale, fresh;
   for (const auto& [id, read] : write.reads) {
     const auto source = before.Find(ArrayId{read.array()});
     if (!source || (source->steps.turns.empty() && source->steps.reruns.empty())) continue;
@@ -88,8 +86,20 @@ Status FollowReads(const Catalog& before, const CommittedWrite& write, AttemptBo
       const auto [all, is_new] = written.try_emplace({id, own.axis});
       if (is_new) all->second = StepsWritten(write, own);
       const RangeSet steps = all->second & RangeSet((*hull)[axis].start, (*hull)[axis].stop);
-      UPWELL_TRY(FollowRead({source, axis}, own, steps, Version{read.last_turn()}, book));
+      const RangeSet old = FollowRead({source, axis}, own, steps, Version{read.last_turn()}, book);
+      stale[all->first] = stale[all->first] | old;
+      // A job that has read one variable again knows of the restart.
+      if (old.empty() && !TurnedSince({source, axis}, Version{}).empty())
+        fresh[all->first] = fresh[all->first] | steps;
     }
+  }
+  for (const auto& [place, steps] : stale) {
+    const RangeSet unread = steps - fresh[place];
+    if (unread.empty()) continue;
+    return Error(Code::kInvalidArgument,
+                 "the run has restarted at step {} since this process read that step, so what it "
+                 "writes to '{}' may be derived from the old run; read the step again",
+                 unread.runs().begin()->first, book.after().Find(place.first)->spec.name);
   }
   return {};
 }

@@ -14,6 +14,8 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kMaxTurns = 8;
+// The history lists the boxes of so many steps, and takes any write to another for an overwrite.
+constexpr std::int64_t kListedSteps = 16;
 
 RangeSet PublishedAlong(const Catalog& catalog, const Series& series) {
   if (series.is_ordered()) return series.array->published;
@@ -103,6 +105,7 @@ Status CheckTicketsSpareCells(const LogState& state, const pb::Change& change,
     if (first == first_added.end() || part.clears() || part.id == IdOf(change)) continue;
     const ArrayEntry& array = *state.catalog->Find(first->first);
     const int order = array.layout->order_dim;
+    if (array.spec.shape[order] - first->second > kListedSteps) continue;
     Box added = part.box;
     added[order] = Clip(added[order], first->second, array.spec.shape[order]);
     if (added.cell_count() > 0 && WouldOverwrite(state.history, array, added))
