@@ -61,17 +61,19 @@ The causes of loads overlap. Late jobs read less, which is why Belady's figure i
 That last trial had the new rule for spreading too. At full size, seeds 21 to 23 stalled 3.2, 2.1 and 8.3%. After a pause of 2 s,
 seeds 24 and 25 stalled at most 0.56% in each 5 s, from 5 s later on.
 
-These runs have a quarter of the bytes in each chunk, cache and rate, on six cores of a machine whose load average was 60 to 160.
-The cores were a limit too. The first and last rows ran in turn, and the middle one afterwards.
+These runs have a quarter of the bytes in each chunk, cache and rate, on six cores of a machine whose load average was 40 to 160.
+The cores were often a limit too. The first and third rows ran in turn, and the others afterwards, the last on a calmer machine.
 
 | Stall, %; from the archive, GB at full size | Seed 41 | Seed 42 | Seed 43 |
 | --- | --- | --- | --- |
 | 0.7.0 | 18; 4.7 | 66; 5.5 | 62; 6.8 |
 | The new rule alone | 31; 5.4 | 17; 4.3 | 61; 6.7 |
 | The new rule, and the trial | 2.6; 5.0 | 26; 8.9 | 54; 13.9 |
+| **The code that was kept** | **6.1; 4.4** | **4.4; 4.5** | **35; 5.7** |
 
 So **the first form of the new rule did not end the collapse here by itself.** Other nodes still answered 1,600 to 4,600 reads in a run.
 With it alone, the stall from 5 s after a pause was up to 1.7% in one run. Neither row was run at full size without the trial.
+The code that was kept does better, but seed 43 still collapsed with half of the cores idle, and other nodes answered 3,277 reads.
 
 A form of the trial that passes only a disk that has been silent for far longer than any step takes may be worth having. It was not tried.
 
