@@ -23,6 +23,9 @@ Nothing in this entry cures that.
 Part of the slow recovery is the workload's. New jobs start on time while the delayed ones still run, so for the length of a job there are up to a fifth more of them.
 The old code could serve about 3,000 reads a second, which is just what the calm load asks, so it never caught up. The new one served 3,640.
 
+Undisturbed, five seeds of `capacity/32` now stalled 0.52, 0.64, 0.34, 0.36 and 0.40%, at 6.5 to 8.2 ms a read. The last four had the final code; all other figures on 32 cores
+lack the rule of a 64th and the allowance for a distant cluster. 0.7.0 did not run in turn with them.
+
 ## What turned lateness into work
 
 | Loop | How it showed | Change |
@@ -98,8 +101,9 @@ These ran in turn on twelve cores or fewer of a machine whose load average was 6
 | | 0.6.0 | 0.7.0 | Now |
 | --- | --- | --- | --- |
 | `ensemble` at `real`: stall, %, for three seeds | 0.88, 0.32, 0.24 | 1.56, 0.66, 0.62 | not run, 0.39, 0.68 |
-| `rush` at `small`, side by side: mean wait, ms | | 2.4, 2.0 | 2.0, 1.8 |
+| `rush` at `small`, side by side: mean wait, ms | | 2.4, 2.0, 2.0 | 2.0, 1.8, 1.9 |
 | The same, one after the other, with tests on the same cores | | 1.7 | 6.5 |
+| `thrash` at `small`, side by side: stall, % | | 0.52, 0.37 | 0.50, 0.43 |
 | `forecast` with 96 jobs and 80 steps: stall, %. 0.8.0 without these changes had 0.25. | | 0.33 | 0.24 |
 | The same with 384 jobs: stall from 5 to 10 s after the cores are back, % | | 75, 0.4 | 0.6, 8.4 |
 
