@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 64 machines the first real step took 80 to 85 s, where bare TCP took 11 to 19, and the nodes were half idle. There were three causes.
+On 64 machines the first real step took 80 to 85 s, where bare TCP took 7 to 17, and the nodes were half idle. There were three causes.
 
 1. [A node's credit](write-grants.md) grew only while whole messages arrived within 20 ms of the round trip. So it took a stalled host for a full link, and stayed at 4 MiB.
 2. The kernel widens a receive window only for a reader that empties it within a round trip. On one busy node, 708 sockets still had their first 128 KiB, and
@@ -26,13 +26,13 @@ The limit is bare TCP with the same bytes, since the network of those machines i
 
 ## Results
 
-**On 64 machines** of 2 cores, 3,000 ranks wrote 23 GB with three copies, beside 1,500 jobs. Each row is one run, and hosts stole up to 65%. The last row has the round's other changes too.
+**On 64 machines** of 2 cores, 3,000 ranks wrote 23 GB with three copies, beside 1,500 jobs. Each row is one run, and hosts stole up to 65%. The last row has the round's other changes too. [The full account](real-step-0.8.0.md) says where the time goes.
 
 | | Steps, s | Bare TCP's last machine, s | Jobs' median and 99th centile on the median machine, ms |
 | --- | --- | --- | --- |
 | 0.7.0 | 79.9, 33.4, 26.5 | Not run | 3.0, 85 |
 | The first trial, with the wider window (fb786853) | 29.8, 25.9 | 11.4, 7.3 | 4.5, 299 |
-| This design, with 90 s between steps | 29.3, 16.6, 13.8 | 18.6 | 4.4, 139 |
+| This design, with 90 s between steps | 29.3, 16.6, 13.8 | 7.8, 7.4 | 4.4, 139 |
 
 On an eighth of that, the first trial without the window took 7.9 s for a second step, against 11.3 before and 10.4 with a fixed 32 MiB. The jobs' 99th centile was 135 ms, against 66 and 700.
 

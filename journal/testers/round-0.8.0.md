@@ -24,8 +24,23 @@ They found 23 more. Eight were regressions, so a fix was not to be trusted until
 
 Nobody has tried the mends themselves, nor these later fixes: the stalls beside sick objects and the ballast, packings without a marker, the mirror's late puts, quarantine and hung racks, and what a pickle knows of its cluster.
 
+## One tried the later fixes
+
+Another model had 30 minutes with the fixes of restarts, cycles, exact times, packings, mirrors, dask and waiting writes. Five runs with kills and pauses, with three copies and clients of 0.7.0, found nothing.
+
+| Finds | State |
+| --- | --- |
+| Dask crashed in several threads. Late packed tiles, and restarts with other tiles, were refused. Nests that end early stalled. | Mended, and tried again |
+| One longer nest stopped all later cycles from finishing. Two tickets with different exact times failed. Weights, disjoint tickets and a job that had read a step again were refused. | Mended, and not tried again |
+| A late variable from the old run shows if its job reads through dask or by tiles, or appends to a series of its own. A job is refused after an `unpublish` that was undone. | Open, with no test |
+| A member's `publish` publishes an inner group that another program is still writing. | Kept, since a plain run does the same. The changelog has it. |
+
+Nobody has tried the new credit, the rules for spreading and shedding, or those for quarantine, nor any of this amid an upgrade.
+
 ## Leads that nobody ran
 
+- After a restore, a late variable's dropped step seemed to read as fill (`checker_restarts.py 19007 50 restores one`).
+- A read may stay on a connection that is backing off for as long as another connection to that node is heard. TCP's seventh retransmission comes after 25 s, which fits a read of 24 s on 64 machines.
 - The first `DataLoss` of a flush answers for all threads of its process.
 - A replaced or bonded network card changes a notary's home.
 - A backup's stamp without its point counts against `--keep`.
