@@ -82,9 +82,9 @@ A fifth run of bare TCP took 18.6 s and is void: no machine took under 15 s, so 
 | 0.8.0, plain | 4.4 | 17 | 139 |
 | 0.8.0, collective | 3.3 | 11 | 108 |
 
-| % of the median machine, in the second step | Programs | Kernel, mostly sending | Stolen | Idle | Disk busy | MB/s of cells |
+| % of the median machine, in the second step | Programs | Kernel, mostly sending | Stolen | Idle | Disk busy | MB/s in, or out of the ranks' |
 | --- | --- | --- | --- | --- | --- | --- |
-| Bare TCP, a node's | 5 | 30 | 3 | 58 | 0 | 115 |
+| Bare TCP, a node's, for the first 4 s of its first run | 5 | 30 | 3 | 58 | 0 | 115 |
 | 0.7.0, a node's, for 20 s | 13 | 29 | 6 | 50 | 6 | 41 |
 | 0.8.0, a node's, for 8 s | 13 | 37 | 11 | 34 | 11 | 99 |
 | 0.8.0, the slowest node's, then | 10 | 24 | 59 | 6 | 17 | 61 |
