@@ -209,6 +209,9 @@ struct BoxWrite {
   std::uint64_t array = 0;
   Box box;
   std::span<const std::byte> cells;  // Must stay unchanged until the commit returns.
+  // A time that is written to a coordinate means just what it says. With this, the array's notes
+  // tell which were float32, and so stand for rounder ones. The Python package keeps those.
+  bool has_noted_times = false;
 };
 
 struct RankRun;

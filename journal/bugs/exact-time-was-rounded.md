@@ -31,6 +31,10 @@ A second tester, also a model, then found two gaps. A float32 coordinate noted n
 
 **Cost.** An append of float32 times that are not round edits the note, and reads the stored times. Float32 times that a client of 0.7.0 appends to such a series count as exact, so a later upsert of that hour is refused or stays apart.
 
-**Open.** An exact time that is written by index, or by a rerun from C, C++ or Fortran, between two float32 times of the series still counts as a float. To close that, the note would have to list each float, and would grow without bound. In a series of an older release, an exact time that came first has the same bytes and notes as a float, so no rule can tell them apart.
+**Between two floats.** An exact time that was written by index, or by a rerun from C, C++ or Fortran, between two float32 times still counted as a float. We had thought that the note would have to list each float.
+It need only list those exact times, which are rare. The C++ client now takes each new time that would be misread out of the note, in the commit that stores it. A number that is stored already keeps its meaning, so a rerun may write its floats again.
+Python marks the writes whose times it has judged itself. Only a write of a time that would be misread costs more: it reads the stored times, and fails with `kShapeChanged` if another client edits the note just then.
 
-**Tests.** `test_exact_times_stay_apart_after_float32_days` and all after it in `test_equal_times.py`. `test_an_exact_time_that_is_written_between_float32_ones_is_not_taken_for_one` is expected to fail.
+**Open.** In a series of an older release, an exact time that came first has the same bytes and notes as a float, so no rule can tell them apart. To refuse each upsert that matches only by rounding would refuse all of that series' real floats.
+
+**Tests.** `test_exact_times_stay_apart_after_float32_days` and all after it in `test_equal_times.py`. `test_an_older_releases_exact_time_is_not_taken_for_a_float` is expected to fail.

@@ -28,7 +28,8 @@ void AddEdit(Transaction& self, Fields... fields) {
   self.edits.emplace_back(Kind{std::move(fields)...});
 }
 
-void AddWrites(OwningTransaction& self, std::uint64_t array, nb::handle boxes, nb::object cells) {
+void AddWrites(OwningTransaction& self, std::uint64_t array, nb::handle boxes, nb::object cells,
+               bool has_noted_times) {
   const std::size_t cell_bytes = nb::cast<std::size_t>(cells.attr("itemsize"));
   std::span<const std::byte> rest = BytesOf(cells);
   self.cells.push_back(std::move(cells));
@@ -37,7 +38,7 @@ void AddWrites(OwningTransaction& self, std::uint64_t array, nb::handle boxes, n
       throw nb::value_error("the boxes hold more cells than were given");
     }
     const std::size_t size = box.cell_count() * cell_bytes;
-    self.writes.push_back({array, box, rest.first(size)});
+    self.writes.push_back({array, box, rest.first(size), has_noted_times});
     rest = rest.subspan(size);
   }
 }
@@ -55,7 +56,11 @@ std::vector<Range> Append(const std::vector<GroupSteps>& runs, const Cluster& cl
     auto& given = added.cells[nb::cast<std::uint64_t>(id)];
     if (!value.is_none()) given = BytesOf(transaction.cells.emplace_back(nb::borrow(value)));
   }
-  return Block([&] { return GroupSteps::AppendToRuns(cluster, runs, added, transaction); });
+  const std::size_t earlier = transaction.writes.size();
+  auto steps = Block([&] { return GroupSteps::AppendToRuns(cluster, runs, added, transaction); });
+  for (BoxWrite& write : std::span(transaction.writes).subspan(earlier))
+    write.has_noted_times = true;
+  return steps;
 }
 
 }  // namespace
@@ -161,7 +166,8 @@ void BindTransaction(nb::module_& module) {
       });
   nb::class_<OwningTransaction, Transaction>(module, "Transaction")
       .def(nb::init<>())
-      .def("write", AddWrites);
+      .def("write", AddWrites, nb::arg("array"), nb::arg("boxes"), nb::arg("cells"),
+           nb::arg("has_noted_times") = true);
 
   nb::class_<GroupSteps>(module, "GroupSteps")
       .def_static("of", [](const Listing& listing,

@@ -128,6 +128,10 @@ class Array:
         if not self._native.write_plain(self._session.writer(), key, self.dtype, value):
             self._write(key, value, plan_numpy)
 
+    def _copy_in(self, key: Any, cells: Any) -> None:
+        """For the cells of a copy, whose notes say which of its times were floats."""
+        commit(self._session, lambda draft: draft.write(draft.info(self._native), key, cells))
+
     def _write(self, key: Any, value: Any, planner: Planner) -> None:
         def build(draft: Draft) -> None:
             draft.assign(self._session, draft.info(self._native), key, value, planner)

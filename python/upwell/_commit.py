@@ -167,7 +167,9 @@ class Draft:
                     self.resize(late, {dim: steps})
                 return
 
-    def _put(self, info: _native.ArrayInfo, plan: Plan, cells: Any) -> None:
+    def _put(
+        self, info: _native.ArrayInfo, plan: Plan, cells: Any, are_exact: bool = False
+    ) -> None:
         buffer = plan.buffer(cells, np.dtype(info.spec.dtype))
         self.labels.note_write(info, plan.boxes, buffer)
         if self.is_part and info.id in self._resized and buffer.size:
@@ -175,7 +177,7 @@ class Draft:
             if (starts := steps[steps[:, 1] > old, 0]).size:
                 first = max(old, int(starts.min()))
                 self.edits.expect_growth_from(info.id, info.shape_version, first)
-        self.edits.write(info.id, plan.boxes, buffer)
+        self.edits.write(info.id, plan.boxes, buffer, has_noted_times=not are_exact)
 
     def write(self, info: _native.ArrayInfo, key: Any, cells: Any) -> None:
         """For cells that stand for nothing but themselves."""
@@ -224,7 +226,7 @@ class Draft:
                 self.labels.expect(session, info, places, labelled.indexes)
                 if self.is_part:
                     self.labels.carry(session, info, labelled.others)
-        self._put(info, plan, values.cells)
+        self._put(info, plan, values.cells, are_exact=not values.were_singles)
 
     def resize(self, info: _native.ArrayInfo, lengths: Mapping[str, int]) -> None:
         dims = dims_of(info.spec)

@@ -1,7 +1,8 @@
 """Notes which times of a coordinate were float32, and so may stand for rounder ones.
 
 Only Python can know that, and it notes it in the commit that stores them. Any other time is exact,
-whenever and however it is written. See journal/bugs/exact-time-was-rounded.md.
+whenever and however it is written, which api/exact_times.h sees to. See
+journal/bugs/exact-time-was-rounded.md.
 """
 
 import contextlib
@@ -18,6 +19,7 @@ from upwell._fills import cf_attrs, is_hand_made, markers
 from upwell._indexing import plan_numpy
 from upwell._session import Session
 from upwell._steps import kept_runs
+from upwell._values import were_singles
 from upwell._views.clocks import EXACT_NOTE, MICROSECOND_NS, ROUGH_NOTE, SECOND_NS, Clock, Singles
 
 MARGIN_S = 1e-5  # Of a span of exact times, whose ends are floats themselves.
@@ -162,10 +164,4 @@ def note_appended(
     cells: NDArray[Any],
 ) -> None:
     """For what a program gives to a handle. That is meant as it is, unless it was float32."""
-    if hasattr(given, "encoding"):
-        from upwell._xarray.times import roughness
-
-        is_rough = bool(roughness(getattr(given, "variable", given)))
-    else:
-        is_rough = np.asarray(given).dtype == np.float32
-    note_floats(session, edits, info, cells, None, is_rough)
+    note_floats(session, edits, info, cells, None, were_singles(given))

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from upwell import _native
+from upwell import _attributes, _native
 from upwell._casting import cast_exactly
 from upwell._fills import MARKER_KEYS, TIME_UNITS, cf_attrs, fill_of, has_time_units, masked_cell
 from upwell._meanings import Attrs
@@ -58,6 +58,15 @@ def _counts_otherwise(times: np.dtype[Any], spec: _native.ArraySpec) -> bool:
     return units in TIME_UNITS.values() and units != TIME_UNITS.get(np.datetime_data(times)[0])
 
 
+def were_singles(times: Any) -> bool:
+    """Whether they are float32, or were read from it, and so may stand for rounder times."""
+    if hasattr(times, "encoding"):
+        from upwell._xarray.times import roughness
+
+        return bool(roughness(getattr(times, "variable", times)))
+    return bool(np.asarray(times).dtype == np.float32)
+
+
 class Values:
     """A caller's values, with what NumPy would lose on the way: masks, names and large integers.
 
@@ -78,6 +87,9 @@ class Values:
         self._meanings: list[Meant] = []
         self._masked: list[tuple[NDArray[Any], NDArray[np.bool_]]] = []
         self.cells: Any = self._convert(value)
+        # Only for a coordinate that has taken such times before.
+        is_rough = len(spec.shape) == 1 and _attributes.note(spec.attributes, "rough")
+        self.were_singles = bool(is_rough) and were_singles(value)
 
     @property
     def needed_attributes(self) -> set[str]:

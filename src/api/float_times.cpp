@@ -74,7 +74,7 @@ Instant MeantTime(Instant time, double spacing_ns, const std::vector<Calendar::U
 FloatTimes::FloatTimes(const ArraySpec& coordinate) {
   if (coordinate.dtype == "float32") digits_ = std::numeric_limits<float>::digits;
   if (coordinate.dtype == "float64") digits_ = std::numeric_limits<double>::digits;
-  const auto note = coordinate.attributes.find("upwell:rough");  // See Python's `Clock.note`.
+  const auto note = coordinate.attributes.find(kRoughNote);
   const bool is_rough = note != coordinate.attributes.end();
   if (digits_ == 0 && !is_rough) return;
   const auto units = UnitsOfTimes(coordinate.attributes);
@@ -89,7 +89,7 @@ FloatTimes::FloatTimes(const ArraySpec& coordinate) {
     if (one.is_array() && one.size() == 2 && seconds(one[1]) > 0)
       singles_.push_back({units_->origin + seconds(one[0]), seconds(one[1])});
   }
-  const auto exact = coordinate.attributes.find("upwell:exact");  // See Python's `Clock.exact`.
+  const auto exact = coordinate.attributes.find(kExactNote);
   if (exact == coordinate.attributes.end()) return;
   for (const auto& one :
        nlohmann::json::parse(exact->second, nullptr, /*allow_exceptions=*/false)) {
@@ -100,10 +100,25 @@ FloatTimes::FloatTimes(const ArraySpec& coordinate) {
 
 long double FloatTimes::MeantBy(long double count) const {
   if (!units_ || !(std::abs(count) < 1e19L)) return count;
-  const Instant time = units_->origin + static_cast<Instant>(std::rint(count * units_->length));
+  const auto holds = [time = InstantOf(count)](const auto& span) {
+    return span.first <= time && time <= span.second;
+  };
+  return Meant(count, std::ranges::any_of(exact_, holds));
+}
+
+std::optional<double> FloatTimes::SecondsIfMisread(long double count) const {
+  if (!units_ || !(std::abs(count) < 1e19L) || MeantBy(count) == Meant(count, /*is_exact=*/true))
+    return std::nullopt;
+  return static_cast<double>(count * units_->length / kWholeSecondNs);
+}
+
+Instant FloatTimes::InstantOf(long double count) const {
+  return units_->origin + static_cast<Instant>(std::rint(count * units_->length));
+}
+
+long double FloatTimes::Meant(long double count, bool is_exact) const {
+  const Instant time = InstantOf(count);
   const auto spacing_ns = static_cast<double>(FloatSpacing(count, digits_) * units_->length);
-  const bool is_exact = std::ranges::any_of(
-      exact_, [time](const auto& span) { return span.first <= time && time <= span.second; });
   if (is_exact && (digits_ == 0 || units_->length <= kWholeSecondNs)) return count;
   const Instant meant =
       is_exact ? MeantTime(time, spacing_ns, {}) : MeantTime(time, spacing_ns, singles_);

@@ -9,6 +9,10 @@
 
 namespace upwell {
 
+// The attributes that keep Python's `Clock.note` and `Clock.exact`.
+inline const std::string kRoughNote = "upwell:rough";
+inline const std::string kExactNote = "upwell:exact";
+
 // For a `time` that floats count in days, hours or minutes, or once did: the roundest that they may
 // have missed. `spacing_ns` is that of its cell, or zero for an integer. `singles` are the units in
 // which float32 may have counted it before.
@@ -21,8 +25,13 @@ class FloatTimes {
 
   // In the array's own units.
   long double MeantBy(long double count) const;
+  // From its origin, if the notes alone make it stand for another time.
+  std::optional<double> SecondsIfMisread(long double count) const;
 
  private:
+  Instant InstantOf(long double count) const;
+  long double Meant(long double count, bool is_exact) const;
+
   std::optional<Calendar::Units> units_;  // None if every cell stands for itself.
   int digits_ = 0;                        // Binary ones, if the cells are floats.
   std::vector<Calendar::Units> singles_;

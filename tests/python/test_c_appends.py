@@ -6,6 +6,7 @@ import ctypes
 import numpy as np
 import pytest
 from stateful.c_client import CClient, Refused, _Box
+from test_equal_times import ODD_DAY, TEN_PAST, floats_around_a_day, upsert_each
 from test_inner_groups import MONTHS, assert_untouched, by_hand
 from test_steps import new_run
 
@@ -138,3 +139,13 @@ def test_a_restarted_ensemble_gives_each_member_the_time(store, name, append, ho
             part.write(member["sst"], 1, hour)
     append(ensemble, 1, hour, tickets=[part.ticket] * (hour == 12))
     assert [(own.latest(), own["time"][1]) for own in members] == [(1, hour)] * 2
+
+
+def test_a_reruns_exact_time_between_float32_ones_stays_so(store, name, url, append):
+    floats_around_a_day(url)
+    (run := store[name]).unpublish(1)
+    append(run, 1, ODD_DAY)
+    run["level"][1] = 7
+    for step in (1, 2):
+        run.publish(step)
+    assert upsert_each(url, [TEN_PAST]) == [7, 7, 7, 0]

@@ -380,3 +380,49 @@ def test_a_copy_keeps_exact_times_apart_from_floats(url, way):
     for part in [data.isel(time=[0]), data.isel(time=[1])] if way else [data]:
         upwell.to_upwell(part, f"{url}/copy", **way)
     assert upsert_each(f"{url}/copy", [TEN_PAST - pd.Timedelta("1D"), TEN_PAST]) == [0, 8, 1]
+
+
+def floats_around_a_day(url):
+    rough = "time", np.float32([ODD_DAY - 1, 28128, ODD_DAY + 1]), DAYS_1950
+    upwell.to_upwell(xr.decode_cf(xr.Dataset({"level": ("time", [7] * 3)}, {"time": rough})), url)
+
+
+def write_time(store, time, way, day):
+    if way == "plainly":  # The binding hands these to the C++ client as they are.
+        time[1:2] = np.array([day])
+    elif way == "as a number":
+        time[1] = day
+    else:
+        with store.transaction() if way == "in a transaction" else store.prepare() as change:
+            change.write(time, 1, day)
+        if way == "by a ticket":
+            store.commit([change.ticket])
+
+
+@pytest.mark.parametrize("way", ["plainly", "as a number", "in a transaction", "by a ticket"])
+def test_an_exact_time_that_is_written_between_float32_ones_stays_so(store, name, url, way):
+    floats_around_a_day(url)
+    write_time(store, store[name]["time"], way, ODD_DAY)
+    days = [TEN_PAST + pd.Timedelta(days=day) for day in (-1, 0, 1)]
+    assert upsert_each(url, days) == [0, 7, 2, 1]
+
+
+@pytest.mark.parametrize("new", [False, True])
+def test_float32_times_that_are_written_by_index_stay_floats(store, name, url, new):
+    floats_around_a_day(url)
+    time = store[name]["time"]
+    if new:
+        time[1] = np.float32(ODD_DAY)
+    time[:] = time[:]
+    days = [TEN_PAST + pd.Timedelta(days=day) for day in (-1, 1, 0)]
+    assert upsert_each(url, days) == ([0, 2, 1] if new else [0, 7, 1, 2])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has a float's bytes and notes")
+def test_an_older_releases_exact_time_is_not_taken_for_a_float(store, name, url):
+    days = [np.float64([ODD_DAY]), np.float32([ODD_DAY + 1])]
+    upsert_each(url, [("time", day, DAYS_1950) for day in days])
+    edits = upwell._native.Transaction()  # That release noted no exact times.
+    edits.set_attributes(store[name]["time"]._native.info().id, "", {}, ["upwell:exact"])
+    store._session.writer().commit(edits)
+    assert len(upsert_each(url, [TEN_PAST])) == 3

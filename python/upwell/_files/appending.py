@@ -94,7 +94,7 @@ def _as_source(session: Session, name: str, infos: dict[str, _native.ArrayInfo])
 
 
 def _copy_block(cells: Cells, array: Array, box: Box) -> None:
-    array[box] = cells.read(box)
+    array._copy_in(box, cells.read(box))
 
 
 def _copy_cells(pool: Executor, window: int, share: Share, array: Array) -> None:

@@ -122,7 +122,7 @@ def _create(
             parts = in_place.native_parts(variable, cells, is_static=is_static)
             _attach(session, array, axis if cells.axis is None else cells.axis, parts)
         elif all(variable.shape):
-            array[...] = np.asarray(_read_whole(pool, variable, cells), array.dtype)
+            array._copy_in(..., np.asarray(_read_whole(pool, variable, cells), array.dtype))
 
     with ThreadPoolExecutor(MAX_ARRAYS_AT_ONCE) as threads:
         arrays = staging.arrays(specs)
