@@ -64,7 +64,8 @@ class GroupSteps {
 
   // The steps that every array has published. Labels do not count, since a program often writes
   // them once, ahead of its run, and then publishes only its fields. Nor do late arrays. A group
-  // has none while a member has no variables, or while it is a cycle that lacks some members.
+  // has none while a member has no variables, or while it is a cycle that lacks some members. Nor
+  // has it those whose times a finer nest has yet to reach.
   std::vector<Range> published() const;
   // Those of them that no array has dropped.
   std::vector<Range> readable() const;
@@ -76,6 +77,9 @@ class GroupSteps {
   std::int64_t next_step() const;
   // An array that has yet to publish the step, or null.
   const ArrayInfo* Awaited(std::int64_t step) const;
+  // If a finer nest has yet to reach the step's time, an array of it and the step that it is to
+  // publish next. Otherwise the array is null.
+  std::pair<const ArrayInfo*, std::int64_t> AwaitedInNest(std::int64_t step) const;
   // Says in plain words which members are lacking. Empty if none is.
   const std::string& lack() const;
   bool lacks_members() const { return !lack().empty(); }

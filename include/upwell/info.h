@@ -52,6 +52,7 @@ struct WriteInfo {
 };
 
 struct ListedArray;
+class StepTimes;
 
 struct ArrayInfo {
   std::uint64_t id = 0;
@@ -89,6 +90,7 @@ struct ArrayInfo {
   // Only in a listing of the present, once all nodes run 0.5.0.
   std::optional<WriteInfo> writes = {};
   std::shared_ptr<const ListedArray> listed = {};  // Only in a listing. See `Cluster::OpenArray`.
+  std::shared_ptr<const StepTimes> times = {};     // For `GroupSteps`.
 };
 
 // Arrays and groups, as they all were at one version.

@@ -232,6 +232,19 @@ const ArrayInfo* GroupSteps::Awaited(std::int64_t step) const {
   return nullptr;
 }
 
+std::pair<const ArrayInfo*, std::int64_t> GroupSteps::AwaitedInNest(std::int64_t step) const {
+  const std::string nest = publication_->NestBehind(step);
+  std::pair<const ArrayInfo*, std::int64_t> slowest{nullptr, kMaxExtent};
+  for (const ArrayInfo& array : ordered_) {
+    const std::int64_t next = array.latest.value_or(-1) + 1;
+    if (!nest.empty() && publication_->RunOf(array.id) == nest && publication_->Decides(array.id) &&
+        next < slowest.second) {
+      slowest = {&array, next};
+    }
+  }
+  return slowest;
+}
+
 void GroupSteps::Grow(std::int64_t length, Transaction& transaction) const {
   for (const auto* arrays : {&ordered_, &others_}) {
     for (const ArrayInfo& array : *arrays) {

@@ -20,9 +20,15 @@ Task<Status> AwaitGroupStep(Client& client, const std::string& group, const std:
     const auto steps = GroupSteps::Of(listing, dim);
     if (!steps.ok() && steps.code() != Code::kNotFound) co_return steps.status();
     const ArrayInfo* awaited = steps.ok() ? steps->Awaited(step) : nullptr;
+    std::int64_t its_step = step;
+    std::string why = steps.ok() ? steps->lack() : steps.status().message();
+    if (steps.ok() && awaited == nullptr && why.empty()) {
+      std::tie(awaited, its_step) = steps->AwaitedInNest(step);
+      if (awaited != nullptr)
+        why = fmt::format("'{}' has yet to reach its time", awaited->spec.name);
+    }
     if (steps.ok() && awaited == nullptr && !steps->lacks_members()) co_return Status();
     if (Now() >= until) {
-      const std::string why = steps.ok() ? steps->lack() : steps.status().message();
       co_return Error(Code::kTimedOut, "step {} of '{}' is not published yet{}", step, listing.name,
                       why.empty() ? "" : ": " + why);
     }
@@ -31,7 +37,7 @@ Task<Status> AwaitGroupStep(Client& client, const std::string& group, const std:
       continue;
     }
     // The array may not be one of the steps' at all, while the group is still being made.
-    const Status status = co_await AwaitStep(client, ArrayId{awaited->id}, step,
+    const Status status = co_await AwaitStep(client, ArrayId{awaited->id}, its_step,
                                              std::min(until, Now() + kLongestPoll));
     if (!status.ok() && status.code() != Code::kNotFound && status.code() != Code::kTimedOut) {
       co_return status;

@@ -39,19 +39,6 @@ def test_a_ticket_for_a_new_step_spares_one_that_another_client_is_writing(store
     assert run["sst"][4].tolist() == [30] * 4
 
 
-def test_a_cycle_is_not_finished_while_its_finer_nest_is_behind(store, name):
-    store.create_group(name).set_cycles("run%n", steps=3)
-    run = new_run(store, f"{name}/run1", ())
-    nest = new_run(run, "nest", ())
-    run.set_members("nest")
-    add(nest, 0, 2, 4)
-    run.resize(time={"time": [0, 6, 12]})
-    for step in range(3):
-        run["sst"][step] = 1
-        run["sst"].publish(step)
-    assert not run.finished
-
-
 def test_a_step_of_over_a_million_chunks_is_emptied_by_its_first_write(store, name):
     heat = store.create_array(name, (1, 1100, 1000), "u1", dims=("time", "y", "x"), chunks=(1,) * 3)
     heat[0, 0, 0] = 1

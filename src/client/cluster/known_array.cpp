@@ -31,6 +31,7 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
   for (const auto& [from, version] : entry.steps.withdrawals) info.withdrawals[from] = Raw(version);
   info.has_own_window = entry.own_window;
   info.late = entry.steps.late;
+  info.times = entry.times;
   info.withdrawn_from = entry.withdrawn_from;
   if (entry.retained_steps > 0) info.retained_steps = entry.retained_steps;
   if (!entry.published.runs().empty()) info.latest = entry.published.runs().rbegin()->second - 1;

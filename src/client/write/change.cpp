@@ -16,6 +16,7 @@
 #include "log/datasets/step_rules.h"
 #include "log/state/encoding.h"
 #include "log/state/rounding_rules.h"
+#include "log/state/step_times.h"
 
 namespace upwell {
 namespace {
@@ -69,7 +70,7 @@ Status CheckWrites(const Transaction& transaction, const TicketShapes& grown,
 }
 
 struct WrittenArray {
-  std::shared_ptr<const Layout> layout;
+  std::shared_ptr<const KnownArray> known;
   Rounding rounding = {};
   bool keeps_all_bits = false;  // Which spares all that the rounding would.
 };
@@ -94,29 +95,45 @@ Task<Result<WrittenArray>> CheckArray(Client& client, const Transaction& transac
   // Rounding must spare a marker of missing cells, however lately an attribute has declared it.
   if (const auto known = client.view().FindArray(id); known && !Rounds(known->facts()->entry)) {
     if (CheckWrites(transaction, grown, writes, known->facts()->entry, goal).ok())
-      co_return WrittenArray{known->layout()};
+      co_return WrittenArray{known};
   }
   UPWELL_CO_LET(known, co_await RefreshArray(client, id));
   const auto facts = known->facts();
   const ArrayEntry& entry = facts->entry;
   UPWELL_CO_TRY(CheckWrites(transaction, grown, writes, entry, goal));
   co_return WrittenArray{
-      known->layout(),
-      Rounds(entry) ? RoundingAfter(transaction, id, facts->info.spec) : Rounding(),
+      known, Rounds(entry) ? RoundingAfter(transaction, id, facts->info.spec) : Rounding(),
       transaction.keeps_all_bits};
 }
 
 void AddWrite(const BoxWrite& write, const WrittenArray& array, PlannedChange& change) {
-  PlannedChange::Part part{.layout = array.layout,
+  PlannedChange::Part part{.layout = array.known->layout(),
                            .box = write.box,
                            .cells = write.cells.data(),
                            .rounding = array.keeps_all_bits ? Rounding() : array.rounding};
   pb::Part& encoded = *change.message.add_parts();
   encoded.set_array(write.array);
-  if (change.parts.empty() || change.parts.back().layout != array.layout)
+  if (change.parts.empty() || change.parts.back().layout != part.layout)
     NoteRounding(array.rounding, encoded);
   Encode(part.box, encoded.mutable_box());
   change.parts.push_back(std::move(part));
+}
+
+// The log tells by them how far a nest has come. It takes them by the units that the array has
+// then.
+void TellTimes(const KnownArray& array, std::span<const BoxWrite* const> writes,
+               pb::Change& change) {
+  if (array.layout()->rank != 1) return;
+  const auto facts = array.facts();
+  const ArraySpec& spec = facts->info.spec;
+  const bool is_in_group = spec.name.find('/') != std::string::npos;
+  const auto scale = is_in_group ? TimeScale::Of(spec) : std::nullopt;
+  if (!scale) return;
+  StepTimes times(static_cast<std::int64_t>(scale->units.length));
+  for (const BoxWrite* write : writes) times.AddCells(spec, write->box[0], write->cells);
+  pb::StepTimes& told = *change.add_times();
+  told.set_array(facts->info.id);
+  times.Encode(told);
 }
 
 Status CheckSize(const PlannedChange& change) {
@@ -195,6 +212,9 @@ Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transa
     Encode(compared->second.differing, part.mutable_differing());
   }
   UPWELL_CO_TRY(CheckSize(change));
+  for (const auto& [id, of_array] : writes)
+    TellTimes(*arrays.at(id).known, of_array, change.message);
+  if (change.message.times_size() > 0 && !CheckSize(change).ok()) change.message.clear_times();
   CutParts(change);
   co_return change;
 }

@@ -12,6 +12,7 @@
 #include "log/datasets/level4/ending.h"
 #include "log/datasets/level4/lateness.h"
 #include "log/datasets/level7/reruns.h"
+#include "log/datasets/nest_times.h"
 #include "log/datasets/rerun_marks.h"
 #include "log/datasets/step_rules.h"
 #include "log/datasets/ticket_rules.h"
@@ -136,6 +137,7 @@ class Editor {
       UPWELL_TRY(About(id, CheckPublishedHaveLabels(*array)));
     }
     UPWELL_TRY(CheckRoundedArrays(state_, catalog_, draft_.edited_arrays()));
+    NoteToldTimes(draft_, rights_, change_);
     UPWELL_LET(expiry, IsDeclared() ? datasets_.Settle(published_)
                                     : level4::EndChange(draft_, published_, begun_, restores_));
     UPWELL_TRY(Expire(expiry));

@@ -11,6 +11,7 @@
 #include "log/apply/level.h"
 #include "log/apply/membership.h"
 #include "log/datasets/append_rules.h"
+#include "log/datasets/nest_times.h"
 #include "log/datasets/relabelling.h"
 #include "log/datasets/step_rules.h"
 #include "log/datasets/write_marks.h"
@@ -298,6 +299,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     unarchived_.Add(*write);
   }
   NoteWrittenSteps(state_, change, marks);
+  if (reverted == nullptr) NoteWrittenTimes(state_, change, *checked, edited.has_value());
   NoteChangedCells(state_, *before, change, *checked);
   if (reverted != nullptr) NoteRevertedCells(state_, reverted->arrays);
   if (state_.level >= Level::kRelease05) NoteHistory(*before, change, *checked, reverted);

@@ -82,7 +82,8 @@ bool HasAllSteps(const Catalog& catalog, const std::string& cycle, const CycleRu
   const std::map<std::string, Publication> runs = whole.ByRun();
   const auto own = runs.find(tree.RunOf(cycle, dim));
   const bool has_run = own != runs.end() && own->second.has_variables();
-  if (has_run ? !are_all(own->second.steps()) : rule.count == 0) return false;
+  if (has_run ? !are_all(own->second.steps() - whole.ahead_of_nests()) : rule.count == 0)
+    return false;
   std::int64_t done = 0;
   for (const std::string& name : cover.MembersOf(cycle)) {
     const Publication member = Publication::Of(catalog, name, dim);
@@ -162,6 +163,10 @@ bool HoldsRestored(const Catalog& catalog, const std::string& cycle) {
 }
 
 }  // namespace
+
+bool WasFinishedByCall(const Attributes& cycle) {
+  return cycle.contains(kFinishedKey) && cycle.at(kFinishedKey) == kFinishedByCall;
+}
 
 Status FinishCycle(CatalogDraft& draft, const std::string& name) {
   const Catalog& catalog = draft.now();

@@ -13,6 +13,8 @@ namespace upwell {
 Status FinishCycle(CatalogDraft& draft, const std::string& name);
 Status UnfinishCycles(CatalogDraft& draft, const std::string& array);
 
+bool WasFinishedByCall(const Attributes& cycle);
+
 // Gives the cycles that a change has named, and all those of the `declaring` groups, the members of
 // their rule. Returns those whose members have changed.
 std::set<std::string> GiveCyclesMembers(CatalogDraft& draft,

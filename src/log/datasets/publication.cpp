@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "base/status.h"
+#include "log/datasets/cycles.h"
+#include "log/datasets/nest_times.h"
 #include "log/records/declarations.h"
 #include "log/state/catalog_rules.h"
 
@@ -51,7 +53,8 @@ Publication Publication::Of(const Catalog& catalog, const std::string& group,
     if (entry.group) dataset.groups[entry.name] = *entry.group;
     if (!entry.array || entry.array->original != ArrayId{}) return true;
     dataset.arrays.emplace_back(entry.array->spec).attributes = entry.array->attributes.Unpack();
-    arrays.push_back({Raw(entry.array->id()), entry.array->published, entry.array->steps.late});
+    arrays.push_back({Raw(entry.array->id()), entry.array->published, entry.array->steps.late,
+                      entry.array->times});
     return true;
   });
   return {CatalogTree(catalog), dataset, std::move(arrays), group, dim};
@@ -63,7 +66,7 @@ Publication Publication::Of(const Listing& listing, const std::string& group,
   std::vector<Array> arrays;
   for (const ArrayInfo& array : listing.arrays) {
     dataset.arrays.push_back(array.spec);
-    arrays.push_back({array.id, RangeSet::Of(array.published), array.late});
+    arrays.push_back({array.id, RangeSet::Of(array.published), array.late, array.times});
   }
   return {ListingTree(listing), dataset, std::move(arrays), group, dim};
 }
@@ -77,6 +80,7 @@ Publication::Publication(const GroupTree& tree, const DatasetSpec& dataset,
   const std::set<std::string> labels = AllLabels(dataset);
   Attendance attendance;
   std::map<std::string, std::vector<Array>> by_group;
+  std::map<std::uint64_t, const ArraySpec*> times;
   for (std::size_t i = 0; i < arrays.size(); ++i) {
     const ArraySpec& spec = dataset.arrays[i];
     if (spec.order != dim && !labels.contains(spec.name))
@@ -84,6 +88,7 @@ Publication::Publication(const GroupTree& tree, const DatasetSpec& dataset,
     if (spec.scalar || std::ranges::count(spec.dims, dim) == 0) continue;
     Array& array = by_group[ParentOf(spec.name)].emplace_back(std::move(arrays[i]));
     if (step_labels.contains(spec.name)) array.role = Role::kLabel;
+    if (array.times && array.role == Role::kLabel) times[array.id] = &spec;
     array.is_ordered = spec.order == dim;
     array.is_variable =
         array.is_ordered && array.role != Role::kLabel && !labels.contains(spec.name);
@@ -125,6 +130,56 @@ Publication::Publication(const GroupTree& tree, const DatasetSpec& dataset,
       Add(std::move(array));
     }
   }
+  // A nest may end before its run, which only a caller can know.
+  const Attributes* own = tree.AttributesOf(group);
+  if (own != nullptr && !members.empty() && !WasFinishedByCall(*own)) AwaitNests(times);
+}
+
+void Publication::AwaitNests(const std::map<std::uint64_t, const ArraySpec*>& times) {
+  std::map<std::string, std::vector<std::uint64_t>> by_run;
+  for (const std::uint64_t id : times | std::views::keys) {
+    if (Covers(id)) by_run[RunOf(id)].push_back(id);
+  }
+  std::map<std::string, std::string> runs_above;  // By nest, the outermost.
+  for (const std::string& nest : by_run | std::views::keys) {
+    for (std::string above = ParentOf(nest); !above.empty(); above = ParentOf(above)) {
+      if (by_run.contains(above)) runs_above[nest] = above;
+    }
+  }
+  if (runs_above.empty()) return;
+  std::map<std::string, RangeSet> published;
+  for (const auto& [id, array] : arrays_) {
+    if (Decides(array))
+      published.try_emplace(array.run, array.published).first->second.Intersect(array.published);
+  }
+  std::map<std::string, TimedRun> timed;
+  for (const auto& [run, ids] : by_run) {
+    for (const std::uint64_t id : ids) {
+      const StepTimes* own = arrays_.at(id).times.get();
+      const auto scale = TimeScale::Of(*times.at(id));
+      if (!scale) continue;
+      const TimedRun found{own, *scale, published[run]};
+      if (!timed.contains(run) || TellsTimeBetter(found, timed.at(run)))
+        timed.insert_or_assign(run, found);
+    }
+  }
+  for (const auto& [nest, run] : runs_above) {
+    if (timed.contains(nest) && timed.contains(run))
+      ahead_of_[nest] = StepsAheadOfNest(timed.at(run), timed.at(nest));
+  }
+}
+
+RangeSet Publication::ahead_of_nests() const {
+  RangeSet all;
+  for (const RangeSet& steps : ahead_of_ | std::views::values) all = std::move(all) | steps;
+  return all;
+}
+
+std::string Publication::NestBehind(std::int64_t step) const {
+  for (const auto& [nest, steps] : ahead_of_) {
+    if (step >= 0 && step < steps.stop() && steps.Covers(step, step + 1)) return nest;
+  }
+  return "";
 }
 
 void Publication::Add(Array array) {
@@ -162,7 +217,7 @@ RangeSet Publication::steps() const {
     if (!common) common = array.published;
     common->Intersect(array.published);
   }
-  return common.value_or(RangeSet());
+  return common.value_or(RangeSet()) - ahead_of_nests();
 }
 
 bool Publication::has_variables() const {

@@ -27,8 +27,13 @@ class Publication {
   // Only the arrays that lie in none of the group's members.
   Publication WithoutMembers() const;
 
-  // The steps that all the deciding arrays have published. None while there is a `lack`.
+  // The steps that all the deciding arrays have published, but for those `ahead_of_nests`. None
+  // while there is a `lack`.
   RangeSet steps() const;
+  // The steps of a run whose times a finer nest below it has yet to reach.
+  RangeSet ahead_of_nests() const;
+  // A nest that has yet to reach the step, or empty.
+  std::string NestBehind(std::int64_t step) const;
   // In plain words, a member that has no variables yet, or a count of members that is not reached.
   // Empty if there is neither.
   const std::string& lack() const { return lack_; }
@@ -53,6 +58,7 @@ class Publication {
     std::uint64_t id = 0;
     RangeSet published;
     bool is_late = false;
+    std::shared_ptr<const StepTimes> times = {};
     bool is_ordered = false;  // By the dimension.
     bool is_variable = false;
     bool follows = false;
@@ -62,11 +68,13 @@ class Publication {
   };
 
   Publication() = default;
-  // `arrays` are those of `dataset`, in its order, and have their first three fields set.
+  // `arrays` are those of `dataset`, in its order, and have their first four fields set.
   Publication(const GroupTree& tree, const DatasetSpec& dataset, std::vector<Array> arrays,
               const std::string& group, const std::string& dim);
 
   void Add(Array array);
+  // `times` are the arrays that have them, by id.
+  void AwaitNests(const std::map<std::uint64_t, const ArraySpec*>& times);
   bool Decides(const Array& array) const { return array.is_ordered && array.role == deciding_; }
 
   std::string group_;
@@ -74,6 +82,7 @@ class Publication {
   Role deciding_ = Role::kLabel;
   std::string lack_;
   std::string inferred_members_;
+  std::map<std::string, RangeSet> ahead_of_;  // By nest.
 };
 
 }  // namespace upwell

@@ -24,6 +24,7 @@ namespace upwell {
 namespace pb {
 class Relabellings;
 }  // namespace pb
+class StepTimes;
 
 // An array's grid and its shape at one moment, without the attributes and steps that may be large.
 struct Geometry {
@@ -126,6 +127,7 @@ struct ArrayEntry {
   std::vector<std::int64_t> reached_shape = {};
   // From level 7 on, of a label. Null until a write has changed it.
   std::shared_ptr<const pb::Relabellings> relabellings = {};
+  std::shared_ptr<const StepTimes> times = {};  // From level 8 on. Null unless a writer told them.
 
   // The record that last changed cells of this label, or zero.
   Version generation() const;

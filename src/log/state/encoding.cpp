@@ -4,6 +4,7 @@
 #include "base/crypto.h"
 #include "base/status.h"
 #include "grid/spec.h"
+#include "log/state/step_times.h"
 
 namespace upwell {
 namespace {
@@ -148,6 +149,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   out->set_original(Raw(entry.original));
   if (entry.source) *out->mutable_source() = *entry.source;
   if (entry.relabellings) *out->mutable_relabellings() = *entry.relabellings;
+  if (entry.times) entry.times->Encode(*out->mutable_times());
   if (layout.slices > 1) out->set_slice_steps(layout.chunk_shape[layout.order_dim]);
 }
 
@@ -248,6 +250,7 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
   std::map<std::int64_t, Version> withdrawals;
   for (int i = 0; i + 1 < entry.withdrawals_size(); i += 2)
     withdrawals[entry.withdrawals(i)] = static_cast<Version>(entry.withdrawals(i + 1));
+  auto times = StepTimes::From(entry.times());
   return ArrayEntry{
       .spec = std::move(spec),
       .layout = layout,
@@ -283,7 +286,8 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
       .reached_shape = {entry.reached_shape().begin(), entry.reached_shape().end()},
       .relabellings = entry.relabellings().writes().empty()
                           ? nullptr
-                          : std::make_shared<pb::Relabellings>(entry.relabellings())};
+                          : std::make_shared<pb::Relabellings>(entry.relabellings()),
+      .times = times ? std::make_shared<StepTimes>(*std::move(times)) : nullptr};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

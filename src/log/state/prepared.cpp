@@ -221,6 +221,22 @@ void MergeWithdrawalConditions(std::vector<pb::Edit>& edits) {
     *edits.emplace_back().mutable_expect_shape() = expected;
 }
 
+// Ranks often all write the same times.
+void MergeTimes(std::vector<pb::Change>& parts, pb::Change& change) {
+  google::protobuf::RepeatedPtrField<pb::StepTimes> all;
+  std::map<std::uint64_t, std::string> last_told;
+  const auto take = [&](pb::Change& from) {
+    for (const pb::StepTimes& told : from.times()) {
+      const std::string bytes = told.SerializeAsString();
+      if (std::exchange(last_told[told.array()], bytes) != bytes) *all.Add() = told;
+    }
+    from.clear_times();
+  };
+  std::ranges::for_each(parts, take);
+  take(change);
+  change.mutable_times()->Swap(&all);
+}
+
 }  // namespace
 
 Status AddParts(std::vector<pb::Change> parts, pb::Change& change) {
@@ -233,6 +249,7 @@ Status AddParts(std::vector<pb::Change> parts, pb::Change& change) {
   UPWELL_TRY(CheckLabelsAgree(parts, change));
   UPWELL_TRY(CheckAssumedLabels(edits));
   MergeWithdrawalConditions(edits);
+  MergeTimes(parts, change);
   for (pb::Change& part : parts) {
     part.clear_edits();
     if (IdOf(part) != WriteId{}) *change.add_prepared() = std::move(part);
