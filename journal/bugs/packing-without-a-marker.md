@@ -25,7 +25,7 @@
 
 **Gaps that nobody can refuse.** A late variable grows with its run, since it never holds a model up, and a rerun that gives a step another time empties it. To refuse such a variable when it is made would refuse every finished dataset that gains one.
 So readers now go by the log's marks: `UnmarkedGaps` are the unwritten steps of a late or restarted array that it has not published. Those and its outdated steps read as NaN in xarray, which then gets the counts as floats, and in mirrors and views.
-An export and the server refuse them. The log refuses a write of only a part of a step that a restart has emptied.
+An export, the server and a statistic refuse them. The log refuses a write of only a part of a step that a restart has emptied.
 
 Our first rule took every unwritten step for a gap. But an import leaves out blocks that hold only the fill, so a dry day's zeros would have vanished.
 

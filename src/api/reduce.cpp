@@ -6,6 +6,7 @@
 #include "api/c_handles.h"
 #include "api/coding.h"
 #include "api/handles.h"
+#include "api/shown_steps.h"
 #include "grid/partials.h"
 
 namespace upwell {
@@ -31,6 +32,13 @@ Result<Reduced> Array::Reduce(const Box& box, const Reduction& reduction,
   };
   if (!reduction.decode) return reduce(reduction);
   UPWELL_LET(before, Refresh());
+  if (box.rank() > before->order_dim && box[before->order_dim].step > 0 &&
+      UnmarkedGaps(*before).Touches(box[before->order_dim])) {
+    return Error(Code::kInvalidArgument,
+                 "'{}' is packed with no marker, so its unwritten steps would count as values; "
+                 "write them first, or select others",
+                 before->spec.name);
+  }
   UPWELL_LET(rule, WithCoding(reduction, before->spec));
   UPWELL_LET(reduced, reduce(rule));
   if (state_->reader->snapshot()) return reduced;

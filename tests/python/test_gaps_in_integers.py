@@ -203,6 +203,8 @@ def test_no_copy_or_statistic_takes_a_late_packings_gaps_for_values(store, name,
     np.testing.assert_equal(xr.open_zarr(tmp_path / "mirror").late.values, [273, 272, np.nan])
     with pytest.raises(ValueError, match="packed with no marker"):
         upwell.export_files(run, tmp_path / "out.nc")
+    with pytest.raises(ValueError, match="packed with no marker"):
+        run["late"].reduce("mean")
     run["late"].publish(2)  # So its zero is meant.
     assert run["late"].reduce("min") == 272
     assert xr.open_dataset(run).late.values.tolist() == [273, 272, 273]
