@@ -18,6 +18,7 @@ class LinkCredit {
  public:
   // Two of the largest usual messages, so that one arrives while the next sender gets ready.
   static constexpr std::int64_t kLeastBytes = 4 * kMiB;
+  static constexpr Duration kToleratedQueue = 10ms;
 
   // Its messages may take up to `memory_bytes` once they come.
   explicit LinkCredit(std::int64_t memory_bytes);
@@ -31,6 +32,8 @@ class LinkCredit {
     Duration head_took{};
     Duration took{};
     bool others_wait = false;
+    bool node_stalls =
+        false;  // It has lately been without a processor for longer than it tolerates.
   };
   void Note(const Arrival& arrival);
   // After a pause. The next writers may be elsewhere, so they get half of what the last ones had.
@@ -39,7 +42,7 @@ class LinkCredit {
   std::int64_t bytes() const { return bytes_; }
 
  private:
-  bool ShowQueue(std::ptrdiff_t latest_heads) const;
+  bool ShowQueue(std::ptrdiff_t latest_heads, double tolerated_jitter) const;
 
   std::int64_t most_bytes_;
   std::int64_t bytes_ = kLeastBytes;

@@ -65,8 +65,11 @@ TEST(LinkCredit, GrowsOnAMachineThatKeepsStalling) {
   credit.Note({.message_bytes = kMiB, .head_took = 1ms, .took = 200ms});
   for (int i = 0; i < 100; ++i) {
     const Duration head = 25ms + (i % 5) * 40ms;
-    credit.Note(
-        {.message_bytes = kMiB, .head_took = head, .took = head + 100ms, .others_wait = true});
+    credit.Note({.message_bytes = kMiB,
+                 .head_took = head,
+                 .took = head + 100ms,
+                 .others_wait = true,
+                 .node_stalls = true});
   }
   EXPECT_GE(credit.bytes(), 32 * kMiB);
 }
@@ -76,9 +79,24 @@ TEST(LinkCredit, DoesNotShrinkForAStallThatPasses) {
   LinkCredit credit(kGiB);
   for (int i = 0; i < 500; ++i) {
     const Duration head = i % 25 == 0 ? 1ms : 60ms;
-    credit.Note({.message_bytes = kMiB, .head_took = head, .took = 130ms, .others_wait = true});
+    credit.Note({.message_bytes = kMiB,
+                 .head_took = head,
+                 .took = 130ms,
+                 .others_wait = true,
+                 .node_stalls = true});
   }
   EXPECT_GE(credit.bytes(), 32 * kMiB);
+}
+
+// Senders whose own links are full make the heads uneven too.
+TEST(LinkCredit, TakesUnevenHeadsForAQueueUnlessItStallsItself) {
+  LinkCredit credit(kGiB);
+  credit.Note({.message_bytes = kMiB, .head_took = 1ms, .took = 200ms});
+  for (int i = 0; i < 100; ++i) {
+    const Duration head = 25ms + (i % 5) * 40ms;
+    credit.Note({.message_bytes = kMiB, .head_took = head, .took = 200ms, .others_wait = true});
+  }
+  EXPECT_EQ(credit.bytes(), LinkCredit::kLeastBytes);
 }
 
 TEST(LinkCredit, StaysWithinItsMemory) {
