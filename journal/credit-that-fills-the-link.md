@@ -48,6 +48,20 @@ On an eighth of that, the first trial without the window took 7.9 s for a second
 | Calm links of 400 Mbit/s: 0.7.0 | 10.2, 16.0 | 21, 88 | 1.2, 2.0 |
 | The same: this design | 10.5, 10.2 | 448, 224 | 2.5, 3.5 |
 
+**On an idle machine of 32 cores,** 0.7.0 and the finished code (c2bc28ad) ran in turn, three times. No call failed, and no cell was wrong. A star marks a run whose host was disturbed.
+
+| | 0.7.0 | 0.8.0 |
+| --- | --- | --- |
+| Stalling machines, whose links need 5.9 s: step, s | 18.1, 25.6, 36.2* | 9.3, 10.6*, 9.8 |
+| Readers' median; 99th centile, ms | 16; 204, 20; 194, 55; 875* | 17; 178, 43; 859*, 39; 194 |
+| Calm links of 400 Mbit/s, which need 5.2 s: step, s | 8.6, 8.6, 10.4* | 5.9, 6.3*, 6.0 |
+| Readers' median; 99th centile, ms | 10; 110, 14; 172, 14; 130* | 92; 212, 122; 559*, 95; 221 |
+| The scorecard's `main`, seeds 9101 to 9103: stall, % | 0.123, 0.100, 0.114* | 0.102, 0.120*, 0.114 |
+| Its step, ms | 85, 67, 69* | 63, 71*, 69 |
+| Its busy cores | 2.8, 2.3, 2.7* | 2.2, 2.5*, 2.4 |
+
+So **the rule for calm nodes does not keep the queue short.** On calm, full links readers wait seven to nine times as long as in 0.7.0, for a step that is about a third shorter.
+
 The changes were not timed one by one, except as above. In the simulator, turns by machine alone cut a step with one slow machine from 4.06 s to 3.66, where the links need 3.
 
 ## What else was tried
@@ -70,7 +84,7 @@ No rule wins everywhere, so a node now chooses by whether it stalls itself.
 ## What stands in the way
 
 - **Reads do not pass writes.** On a link with one queue they cannot, so the only remedy is a short queue. The aim was readers at most 1.5 times slower than in 0.7.0. On 64 machines that is nearly met.
-  On capped links their median was up to 20 times as long. That host was so loaded that its nodes stalled, so the rule for calm nodes has not been timed.
+  On capped links their median was up to 20 times as long. On an idle host it is still seven to nine times.
 - **The aim of 1.3 times bare TCP on one machine is missed,** at 1.4 to 1.8.
 - **The slowest nodes are out of processor.** They were 6% idle in a step. One spent 0.5 of its 0.7 usable cores on the jobs' reads, even between steps. A first step also costs each node 950 handshakes.
 - **Write-back does not yield to a step.** That would break what `checkpoint_interval` promises, and slow a flush. It was not built.
