@@ -188,6 +188,7 @@ struct Loss {
     kUnproved,    // A rebuild of the index could not tell what it held.
     kUnchecked,   // Not a chunk: the archive is out of reach, so more may be lost than is listed.
     kSource,      // Its attached files have changed, have gone or are damaged.
+    kInHistory,   // Only moments of history lack a write to it. One of `nodes` may have that.
   };
 
   Cause cause{};

@@ -14,6 +14,6 @@ The entry stays, so a disk that returns still mends the moment. Until then a rea
 | Give the piece up | Only an operator may, and its disk may be back in a minute. |
 | End the moments that lack it | They can still undo everything else. |
 
-**Cost.** `upwell lost` does not list such a hole in history. One that damage in the archive has caused is still listed.
+**Cost.** `upwell lost` did not list such a hole in history, [until 0.8.0](lost-omitted-a-hole-in-history.md).
 
 **Tests.** `test_lost_cells_that_were_written_again_hold_up_no_flush` and `LostCells.ALostPieceThatWasWrittenOver*`. Two more of `LostCells` no longer purge.

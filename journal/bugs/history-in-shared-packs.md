@@ -28,6 +28,6 @@ History counts only where its end would free a pack, or make one worth moving.
 
 **Cost.** One more pack of reserve, and in a full archive up to fifteen bytes copied for each that is freed, plus the trial objects. An archive with room moves nothing more, so nothing was timed.
 
-**Still open.** Dead cells that are under a sixteenth of each pack stay. So do all in shared packs if nothing is left for the first move, as at a bucket's quota, which has no ballast. History may then still give way in vain.
+**Still open.** Dead cells that are under a sixteenth of each pack stay. So do all in shared packs if nothing is left for the first move. History then gave way in vain, [until 0.8.0](history-gave-way-in-vain-at-a-quota.md).
 
 **Tests.** `SharedPacks.*`. None forces a point to land late.

@@ -23,7 +23,6 @@ The models that fixed the bugs of 0.5.0 left these suspicions, mostly from readi
 ## The archive
 
 - A rank that is cut off for longer than the window (row 48) has neither a fix nor a test.
-- `upwell lost` does not list a lost write that only history lacks, though the error of a read at that moment points to it.
 - A root sent ahead of its checkpoint has views that nothing records (journal/bugs/repair-after-freeing.md).
 - With a key that may not write, a missing pack is not read through parity.
 - At a bucket's quota there is no ballast, so the first move out of a shared pack may not fit, and history may give way in vain.

@@ -85,7 +85,10 @@ Task<Status> CopyManifests(Runtime& runtime, Archive& source, Archive& destinati
       co_return Status();
     }
     auto object = co_await ReadManifestObject(source, name);
-    if (IsLoss(object.code())) object = co_await ReadManifestObject(source, TwinOfManifest(name));
+    if (!object.ok()) {
+      auto twin = co_await ReadManifestObject(source, TwinOfManifest(name));
+      if (!IsLoss(twin.code())) object = std::move(twin);
+    }
     if (IsLoss(object.code())) {
       if (!HoldsChecksums(name)) backup.damage.push_back(Lacks(name));
       co_return Status();

@@ -180,6 +180,11 @@ Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier,
       }));
   backup.copied_bytes = copier.copied_bytes();
   backup.attached = ListAttached(*point.catalog);
+  const MissedPieces missed(*point.catalog);
+  for (const auto& [key, piece] : point.lost) {
+    if (missed.IsOnlyInHistory(*piece))
+      backup.with_holes_in_history.insert(point.catalog->FindReadable(key.chunk)->spec.name);
+  }
   co_return backup;
 }
 
@@ -318,6 +323,9 @@ std::string ToString(const Backup& backup) {
   if (!backup.why_unfreed.empty())
     text += fmt::format("Unneeded objects are left for a later backup to free: {}.\n",
                         backup.why_unfreed);
+  for (const std::string& name : backup.with_holes_in_history) {
+    text += fmt::format("The history of '{}' lacks a write that no running node has; see `upwell lost`.\n", name);
+  }
   text += DescribeAttached("The backup does not hold", backup.attached);
   for (const std::string& line : backup.damage) text += line + ".\n";
   return text;

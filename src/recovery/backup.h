@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,7 @@ struct Backup {
   std::int64_t copied_bytes = 0;
   std::size_t moment_count = 0;
   std::vector<std::string> damage;    // What neither the archive nor the destination has whole.
+  std::set<std::string> with_holes_in_history;  // Arrays whose moments lack a lost write.
   std::vector<std::string> attached;  // The arrays whose source files it does not hold.
   std::string why_unfreed = {};       // Empty unless an unreadable moment kept it from freeing.
 };

@@ -62,6 +62,11 @@ Task<Status> NoteMissingObjects(Runtime& runtime, Archive& archive, const LogSta
       });
 }
 
+// An operator ends a hold by deleting it, so one lost object must not look like that.
+Task<Status> PutHold(Archive& archive, ShardId shard, Revisions hold) {
+  return PutCopies(archive, {HoldName(shard, hold), HoldName(shard, hold) + ".copy"}, {});
+}
+
 // What was archived after the point is all that is left of those writes, though no root names it.
 // A revision that only moved images of the point is not held, or they could never be freed.
 Task<Status> HoldLaterObjectsOf(PageStore& pages, ShardRoot root, Version through, Version stop) {
@@ -79,10 +84,10 @@ Task<Status> HoldLaterObjectsOf(PageStore& pages, ShardRoot root, Version throug
       const Revisions before{std::exchange(hold.first, Version{Raw(move) + 1}), move};
       if (std::ranges::any_of(packs,
                               [&](const ListedPack& pack) { return before.Covers(pack.id()); }))
-        UPWELL_CO_TRY(co_await pages.archive().Put(HoldName(root.shard, before), {}));
+        UPWELL_CO_TRY(co_await PutHold(pages.archive(), root.shard, before));
     }
   }
-  co_return co_await pages.archive().Put(HoldName(root.shard, hold), {});
+  co_return co_await PutHold(pages.archive(), root.shard, hold);
 }
 
 Task<Status> HoldLaterObjects(Runtime& runtime, Archive& archive, const LogState& point,

@@ -8,7 +8,7 @@
 #include "node/archive/archive_names.h"
 #include "node/archive/recovery_points.h"
 #include "node/member/identity.h"
-#include "tiers/archive/archive_index.h"
+#include "tiers/archive/pack_reader.h"
 #include "tiers/journal/journal_files.h"
 
 namespace upwell {
@@ -26,15 +26,16 @@ bool IsCovered(const Journal::Found& piece, const LogState& point) {
 
 // A node frees a shard's pieces once that shard is archived, which may be well before the next
 // recovery point.
-Task<Status> AddArchivedLater(ArchiveIndex& index, std::uint32_t era, const LogState& point,
-                              std::map<ArrayId, Chunks>& lost) {
+Task<Status> AddArchivedLater(PageStore& pages, std::uint32_t era, const LogState& point,
+                              std::map<ArrayId, Chunks>& lost, std::vector<std::string>& unread) {
   co_return co_await ForEach(
       point.shards.size(), kShardsCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
-        UPWELL_CO_LET(images, co_await index.UploadedFor(
-                                  static_cast<ShardId>(i),
-                                  {point.shards[i].revision, FirstVersionOfEra(era + 1)}));
-        for (const auto& [chunk, version] : images) {
-          if (version > point.version) lost[chunk.array].insert(chunk);
+        const Revisions later{point.shards[i].revision, FirstVersionOfEra(era + 1)};
+        UPWELL_CO_LET(packs, co_await ListPacks(pages, static_cast<ShardId>(i), later, &unread));
+        for (const ListedPack& pack : packs) {
+          for (const auto& [chunk, version] : pack.images) {
+            if (version > point.version) lost[chunk.array].insert(chunk);
+          }
         }
         co_return Status();
       });
@@ -81,13 +82,16 @@ Task<Result<std::vector<LostWrites>>> FindLostWrites(Runtime& runtime, Archive& 
                     "this cluster has not been recovered; recover it first");
   }
   Counters counters;
-  ArchiveIndex index(runtime, archive, /*cache_bytes=*/0, counters);
+  PageStore pages(runtime, archive, /*cache_bytes=*/0, counters);
   std::vector<LogState> point_of_era;
+  std::set<std::uint32_t> eras_before_backup;
   std::map<ArrayId, Chunks> lost;
+  std::vector<std::string> unread;
   for (std::uint32_t era = 0; era < points.newest_era(); ++era) {
     UPWELL_CO_LET(found, co_await points.NewestSound(era));
     point_of_era.push_back(found.state.value_or(LogState()));
-    UPWELL_CO_TRY(co_await AddArchivedLater(index, era, point_of_era.back(), lost));
+    if (!found.state && found.damaged.empty()) eras_before_backup.insert(era);
+    UPWELL_CO_TRY(co_await AddArchivedLater(pages, era, point_of_era.back(), lost, unread));
   }
   UPWELL_CO_LET(current, co_await points.NewestSound(points.newest_era()));
   const std::uint64_t life = current.state ? current.state->found.life() : 0;
@@ -99,6 +103,8 @@ Task<Result<std::vector<LostWrites>>> FindLostWrites(Runtime& runtime, Archive& 
       UPWELL_CO_LET(pieces, co_await InspectJournals(runtime, *disk, set_aside));
       for (const Journal::Found& piece : pieces) {
         const std::uint32_t era = EraOf(piece.staged_at);
+        // A backup has no point to judge these by. The recovery that ended their era has done so.
+        if (eras_before_backup.contains(era)) continue;
         if (era < point_of_era.size() ? !IsCovered(piece, point_of_era[era]) : of_another_life) {
           lost[piece.key.chunk.array].insert(piece.key.chunk);
         }
@@ -117,6 +123,8 @@ Task<Result<std::vector<LostWrites>>> FindLostWrites(Runtime& runtime, Archive& 
       }
     }
   }
+  std::ranges::sort(unread);
+  for (std::string& name : unread) losses.push_back({.unread_object = std::move(name)});
   co_return losses;
 }
 
@@ -125,6 +133,10 @@ std::string ToString(const std::vector<LostWrites>& losses) {
     return "Neither the archive nor these disks show a write that was not restored.\n";
   std::string text = "The archive and these disks show writes that were not restored:\n";
   for (const LostWrites& lost : losses) {
+    if (!lost.unread_object.empty()) {
+      text += fmt::format("  perhaps more in {}, which cannot be read\n", lost.unread_object);
+      continue;
+    }
     const std::string array =
         lost.name.empty()
             ? fmt::format("an array created after the recovery point (id {})", Raw(lost.array))

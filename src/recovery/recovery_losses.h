@@ -16,7 +16,8 @@ struct LostWrites {
   ArrayId array{};
   std::string name;  // Empty if the array was created after the recovery point.
   std::size_t chunk_count = 0;
-  std::vector<Box> regions;  // Just the chunks that were written. None if the name is empty.
+  std::vector<Box> regions;        // Just the chunks that were written. None if the name is empty.
+  std::string unread_object = {};  // Instead of all that: it may hold such writes.
 };
 
 // Call after `RecoverLog`, before or after the nodes restart. Changes nothing. It covers every

@@ -242,7 +242,11 @@ Task<Result<ShardCopier::Contents>> ShardCopier::ReadOriginal(
     ShardId shard, const std::string& name, const ObjectSizes& originals,
     const std::vector<SealedBlock>& blocks) {
   const Result<Contents> original = co_await Read(source_, name, originals, blocks);
-  if (blocks.empty()) co_return original;
+  if (blocks.empty()) {
+    if (original.ok() && original->is_complete) co_return original;
+    const Result<Bytes> rebuilt = co_await source_parity_.RebuildPack(name);
+    co_return rebuilt.ok() ? Contents{*rebuilt, true} : original;
+  }
   const bool sound = original.ok() && original->sound;
   if (std::ranges::all_of(blocks,
                           [](const SealedBlock& page) { return page.twin.size_bytes > 0; })) {

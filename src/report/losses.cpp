@@ -20,7 +20,7 @@ constexpr std::size_t kMaxChunksShown = 20;
 // In the order of `Loss::Cause`. A newer node may know more.
 const char* NameOf(Loss::Cause cause) {
   constexpr std::array kNames{"awaits_disk", "given_up",  "object", "index",
-                              "unproved",    "unchecked", "source"};
+                              "unproved",    "unchecked", "source", "in_history"};
   return Raw(cause) < kNames.size() ? kNames.at(Raw(cause)) : "unproved";
 }
 
@@ -49,6 +49,11 @@ std::string Remedy(const Loss& loss) {
     case Loss::Cause::kSource:
       return "Their attached files have changed, have gone or are damaged, and a read says which. "
              "Bring the files back, attach them again, write these cells again, or drop them.";
+    case Loss::Cause::kInHistory:
+      if (loss.nodes.empty()) return "Only earlier moments lack a write, which was given up.";
+      return fmt::format(
+          "Only earlier moments lack a write. To mend them, start node {} with its disk.",
+          fmt::join(loss.nodes, " or node "));
     case Loss::Cause::kUnchecked:
       return "The archive is out of reach, so more may be lost than is listed. See `upwell "
              "status`.";
@@ -71,8 +76,8 @@ std::string FormatLosses(std::span<const Loss> losses) {
       text += Printable(remedy) + "\n";
       continue;
     }
-    text += fmt::format("{} of '{}' cannot be read. {}\n", Count(std::ssize(members), "chunk"),
-                        Printable(array), Printable(remedy));
+    text += fmt::format("{} of '{}' cannot be read{}. {}\n", Count(std::ssize(members), "chunk"),
+                        Printable(array), members.front()->cause == Loss::Cause::kInHistory ? " in history" : "", Printable(remedy));
     for (std::size_t i = 0; i < std::min(members.size(), kMaxChunksShown); ++i)
       text += fmt::format("  {}\n", ToString(members[i]->cells));
     if (members.size() > kMaxChunksShown)

@@ -56,6 +56,10 @@ class Archive {
   virtual Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) = 0;
   // Whether reads of the object are known to hang, while others do not.
   virtual bool Hangs(const std::string& /*name*/) const { return false; }
+  // Whether it `Hangs` with errors. One that is only late is not damaged, so it is left as it is.
+  virtual bool KeepsFailing(const std::string& /*name*/) const { return false; }
+  // After a read of the object has failed, waits until these two can tell.
+  virtual Task<> AwaitVerdict(std::string /*name*/) const { co_return; }
   // For how long the first of those has hung.
   virtual Duration longest_hang() const { return {}; }
   // The objects directly in `folder`, which ends in "/", under their whole names, sorted. An

@@ -149,9 +149,6 @@ class ScheduledArchive : public Archive {
   LoadScheduler& scheduler() { return scheduler_; }
   const LoadScheduler& scheduler() const { return scheduler_; }
 
-  // Whether it `Hangs` with errors. One that is only late is not damaged, so it is left as it is.
-  virtual bool KeepsFailing(const std::string& /*name*/) const { return false; }
-
   // As `List`, but it also works on an archive that takes no writes, where the listing may not be
   // its own. Nothing may be deleted on its word.
   virtual Task<Result<std::vector<ObjectEntry>>> ListToRead(std::string folder) {

@@ -29,7 +29,8 @@ def mended(make_cluster):
 def test_lost_cells_that_were_written_again_hold_up_no_flush(mended):
     flushed = mended.run("flush", "--timeout=10s", check=False)
     assert flushed.returncode == 0, flushed.stderr
-    assert not losses(mended)
+    assert {(loss["array"], loss["cause"]) for loss in losses(mended)} == {("a", "in_history")}
+    assert "cannot be read in history" in mended.run("lost").stdout
 
 
 @pytest.mark.parametrize("remedy", ["start them", "give it up"])
@@ -53,7 +54,8 @@ def test_a_drain_waits_for_a_write_that_only_history_needs(make_cluster, remedy)
     if remedy == "give it up":
         losses(cluster, "--accept")
         cluster.run("drain", 1, 2)
-        assert not losses(cluster)
+        found = {(loss["array"], loss["cause"], *loss["nodes"]) for loss in losses(cluster)}
+        assert found == {("a", "in_history")}
         return
     cluster.up()
     cluster.run("drain", 1, 2)

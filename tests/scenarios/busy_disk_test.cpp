@@ -33,7 +33,10 @@ class Sweepers {
   };
 
   // Each disk takes `read_time` for a read, one after another.
-  explicit Sweepers(Duration read_time) {
+  explicit Sweepers(Duration read_time, std::uint64_t seed = 1)
+      : scenario_(
+            {.memory_bytes = 5 * kMiB, .disk_bytes = 64 * kMiB, .founders = 4, .shards = kTiles},
+            seed) {
     Client& client = scenario_.testbed.client;
     const ArraySpec spec{.name = "sea",
                          .shape = {kSteps, kSide, kTiles * kSide},
@@ -132,8 +135,7 @@ class Sweepers {
 
  private:
   Figures figures_;
-  Scenario scenario_{
-      {.memory_bytes = 5 * kMiB, .disk_bytes = 64 * kMiB, .founders = 4, .shards = kTiles}};
+  Scenario scenario_;
   World& world_ = scenario_.world;
 };
 
@@ -158,14 +160,16 @@ TEST(BusyDisks, AreSoonCalmAfterAPause) {
   EXPECT_LT(jobs.Measure(2s).stall(), calm.stall() + 0.01);
 }
 
+constexpr double kMostStallAmongBusyDisks = 0.18;
+
 // The parameter is the read time of all disks before the fault.
 class OneBadDisk : public testing::TestWithParam<Duration> {
  protected:
   // The other members take its reads at the first hedge. Busy ones can take only a part of them.
-  void ExpectItToBeGotRound() {
+  void ExpectItToBeGotRound(double most_stall_if_busy = kMostStallAmongBusyDisks) {
     const bool others_are_idle = GetParam() == Duration{};
     const Sweepers::Figures after = jobs_.Measure(4s);
-    EXPECT_LT(after.stall(), others_are_idle ? 0.007 : 0.18);
+    EXPECT_LT(after.stall(), others_are_idle ? 0.007 : most_stall_if_busy);
     EXPECT_LT(Seconds(after.longest), others_are_idle ? 0.035 : 2.4);
   }
 
@@ -179,11 +183,18 @@ TEST_P(OneBadDisk, ThatHangsIsGotRound) {
 
 TEST_P(OneBadDisk, ThatFailsIsGotRound) {
   jobs_.one_disk().read_error_chance = jobs_.one_disk().write_error_chance = 1;
-  if (GetParam() == Duration{}) {
-    ExpectItToBeGotRound();
-  } else {  // This is a known issue: the stall is over its limit. The longest read must hold.
-    EXPECT_NONFATAL_FAILURE(ExpectItToBeGotRound(), "after.stall()");
+  ExpectItToBeGotRound(/*most_stall_if_busy=*/0.27);  // The next test has the real limit.
+}
+
+// Expected to fail: it is a known issue that about half of all seeds are over the limit.
+TEST(BusyDisks, TakeOverFromOneThatFailsWithinTheLimit) {
+  double worst_stall = 0;
+  for (std::uint64_t seed = 1; seed <= 16 && worst_stall < kMostStallAmongBusyDisks; ++seed) {
+    Sweepers jobs(5ms, seed);
+    jobs.one_disk().read_error_chance = jobs.one_disk().write_error_chance = 1;
+    worst_stall = std::max(worst_stall, jobs.Measure(4s).stall());
   }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_stall, kMostStallAmongBusyDisks), "worst_stall");
 }
 
 TEST_P(OneBadDisk, ThatCrawlsIsGotRound) {

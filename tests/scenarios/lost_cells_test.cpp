@@ -134,6 +134,12 @@ class LostCells : public testing::TestWithParam<bool> {
     return *world_.Run(FindLosses(testbed_.client, action));
   }
 
+  void ExpectLossOnlyInHistory() {
+    const std::vector<Loss> left = Losses();
+    EXPECT_EQ(left.size(), GetParam() ? 1U : 0U);
+    EXPECT_THAT(left, testing::Each(testing::Field(&Loss::cause, Loss::Cause::kInHistory)));
+  }
+
   // For lost cells that have been written again. A moment still lacks them, until it ends.
   void EndLossInHistory() {
     if (!GetParam()) return;
@@ -361,9 +367,15 @@ TEST_P(LostCells, ALostPieceThatWasWrittenOverIsMissedOnlyWhileASnapshotLacksIt)
   EXPECT_EQ(Losses().size(), 1U);
   ASSERT_TRUE(world_.Run(ReleaseSnapshot(testbed_.client, taken)).ok());
   Flush();
-  EXPECT_THAT(Losses(), IsEmpty());
+  ExpectLossOnlyInHistory();
+  world_.RunFor(10s);
+  EXPECT_THAT(Problems(), Not(Contains("not safe")));
   SimArchive backup(world_);
-  EXPECT_EQ(world_.Run(BackUp(testbed_.client, backup)).status().message(), "");
+  const Result<Backup> made = world_.Run(BackUp(testbed_.client, backup));
+  ASSERT_EQ(made.status().message(), "");
+  EXPECT_EQ(ToString(*made).find("history of 'ocean'") != std::string::npos, GetParam());
+  if (GetParam()) scenario_.EndHistory();
+  EXPECT_THAT(Losses(), IsEmpty());
 }
 
 TEST_P(LostCells, ALostPieceThatWasWrittenOverInPartIsStillMissed) {
@@ -445,7 +457,7 @@ TEST_P(LostCells, AcceptingALossLetsAFlushEndAndTheCellsStayLostUntilTheyAreWrit
   EXPECT_EQ(ReadCold(scenario_.one_chunk).code(), Code::kDataLoss);
   ASSERT_TRUE(Write(kTopRow).ok());
   Flush();
-  EXPECT_THAT(Losses(), IsEmpty());
+  ExpectLossOnlyInHistory();
   EXPECT_EQ(scenario_.Finish(), "");
 }
 

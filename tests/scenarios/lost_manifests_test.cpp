@@ -4,6 +4,7 @@
 
 #include "client/catalog/admin.h"
 #include "client/catalog/losses.h"
+#include "recovery/backup.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {
@@ -80,6 +81,22 @@ TEST_F(LostManifests, TheScrubFindsThem) {
   std::int64_t losses = 0;
   for (const NodeStatus& node : status->nodes) losses += node.counters.at("losses_now");
   EXPECT_EQ(losses, kChunks);
+}
+
+TEST_F(LostManifests, ACopyThatKeepsFailingStopsNoBackupAndIsStoredAgain) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.scrub_period = 10min;
+  Attach(options);
+  World& world = scenario_->world;
+  SimArchive backup(world);
+  SimArchive& archive = scenario_->cluster.archive;
+  archive.failing.insert(sound_.begin()->first);
+  EXPECT_EQ(Run(BackUp(client(), backup)).status().message(), "");
+  backup.failing.insert(sound_.begin()->first);
+  SimArchive copy(world);
+  EXPECT_EQ(Run(CopyBackup(world.runtime(), backup, copy)).status().message(), "");
+  world.RunFor(6min);
+  EXPECT_THAT(archive.failing, testing::IsEmpty());
 }
 
 // The node's own checks of what is lost always have one waiting for the little memory that there

@@ -480,6 +480,28 @@ TEST_P(SharedPacks, AreNotHeldByARecoveryOnceMoved) {
     EXPECT_EQ(bytes.find(cells), std::string::npos) << name;
 }
 
+TEST_P(SharedPacks, AreFreedInABucketThatIsAtOrOverItsQuota) {
+  archive_.is_bucket = archive_.billed = true;
+  LoadAndCorrect(3, 5);
+  if (GetParam()) *archive_.capacity_bytes -= 1;
+  Store("new", Steps(8), 'n');
+  std::ignore = Flush();  // Freeing takes longer here than a flush waits.
+  world_.RunFor(5min);
+  EXPECT_EQ(Flush(), "");
+  ExpectSoundPoint(archive_);
+  ExpectSteps("sea", "22211");
+}
+
+TEST_P(SharedPacks, CostNoHistoryWithoutTheRoomToMoveThem) {
+  LoadAndCorrect(3, 5);
+  std::erase_if(archive_.objects,
+                [](const auto& one) { return one.first.starts_with("ballast/"); });
+  archive_.capacity_bytes = archive_.used_bytes() + 512 * kKiB;
+  Store("new", Steps(8), 'n');
+  EXPECT_THAT(Flush(), HasSubstr("full"));
+  EXPECT_EQ(world_.Run(ListHistory(client_, "sea"))->size(), 1U);
+}
+
 TEST_P(SharedPacks, CostNoHistoryThatIsTooThinToFreeThem) {
   LoadAndCorrect(1, 32);
   Store("new", Steps(8), 'n');
@@ -624,6 +646,31 @@ TEST_P(TightArchive, NeverJamsAndAlwaysHasAWholeRecoveryPoint) {
   ExpectSoundPoint(archive_);
   ASSERT_TRUE(world_.Run(Evict(client_, true)).ok());
   for (const auto& [name, value] : values) EXPECT_TRUE(Holds(name, Steps(2), value)) << name;
+}
+
+// The first images of the steps stay in a pack that 'other' keeps alive.
+TEST_F(SizedArchive, IsRebuiltWholeThoughAFreedStepHasComeBackAsFill) {
+  const Box steps{{0, 4}, {0, 8}};
+  Store("other", {{0, 64}, {0, 1024}}, 'o');
+  Store("run", steps, '1');
+  const std::uint64_t id = Raw((*world_.Run(OpenArray(client_, "run")))->array_id());
+  const auto settle = [&] {
+    Purge("");
+    ASSERT_EQ(Flush(), "");
+    world_.RunFor(10s);
+  };
+  settle();
+  Change({.edits = {edit::Publish{id, 0, 4}, edit::Drop{id, 0, 2}}});
+  settle();
+  Change({.edits = {edit::Unpublish{id, 0}}});
+  Fill("run", {{0, 1}, {0, 2}}, '2');
+  settle();
+  Fill("run", {{0, 1}, {0, 2}}, '3');
+  settle();
+  ASSERT_TRUE(world_.Run(Evict(client_, true)).ok());
+  LoseThePointsIndexAndRepair();
+  EXPECT_TRUE(Holds("other", {{0, 64}, {0, 1024}}, 'o'));
+  EXPECT_TRUE(Holds("run", {{0, 1}, {2, 8}}, '\0'));
 }
 
 TEST_F(SizedArchive, ABackupKeepsItsParityInADestinationThatFillsAsItIsPruned) {

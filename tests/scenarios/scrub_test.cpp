@@ -64,9 +64,9 @@ bool ReportsDamage(Scenario& scenario) {
   });
 }
 
-enum class Loss : std::uint8_t { kImagesRestored, kImagesRewritten, kIndexRestored };
+enum class ScrubbedLoss : std::uint8_t { kImagesRestored, kImagesRewritten, kIndexRestored };
 
-class ScrubReport : public testing::TestWithParam<Loss> {};
+class ScrubReport : public testing::TestWithParam<ScrubbedLoss> {};
 
 // A pass takes over an hour here.
 TEST_P(ScrubReport, LastsAsLongAsTheDamage) {
@@ -83,7 +83,7 @@ TEST_P(ScrubReport, LastsAsLongAsTheDamage) {
   const RecoveryPoints points = *world.Run(RecoveryPoints::List(archive));
   const LogState point = *world.Run(points.NewestSound(0))->state;
   const ShardRoot root{ShardId{0}, {}, point.shards[0].root};
-  if (GetParam() == Loss::kIndexRestored) {
+  if (GetParam() == ScrubbedLoss::kIndexRestored) {
     const PageRef top = DecodePointer(root.pointer)->images;
     for (const BlockPlace place : {top.place, top.twin}) {
       archive.objects.at(ObjectName(root.shard, place.object))[place.offset] ^= 1;
@@ -103,7 +103,7 @@ TEST_P(ScrubReport, LastsAsLongAsTheDamage) {
   world.RunFor(25s);
   EXPECT_TRUE(ReportsDamage(scenario));
 
-  if (GetParam() == Loss::kImagesRewritten) {
+  if (GetParam() == ScrubbedLoss::kImagesRewritten) {
     User& user = scenario.AddUser("user");
     ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.array.Slab(0, 2))).ok());
     world.Run(scenario.testbed.Flush());
@@ -120,8 +120,9 @@ TEST_P(ScrubReport, LastsAsLongAsTheDamage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Losses, ScrubReport,
-                         testing::Values(Loss::kImagesRestored, Loss::kImagesRewritten,
-                                         Loss::kIndexRestored));
+                         testing::Values(ScrubbedLoss::kImagesRestored,
+                                         ScrubbedLoss::kImagesRewritten,
+                                         ScrubbedLoss::kIndexRestored));
 
 // Uploads crawl, so every node always has one under way.
 TEST(Scrub, GoesOnInAnArchiveThatIsNeverIdle) {

@@ -34,6 +34,7 @@ Task<Result<std::vector<Loss>>> FindLosses(Client& client, LossAction action) {
         pb::LossesRequest request;
         request.set_shard(shard);
         request.set_action(static_cast<pb::LossesRequest::Action>(action));
+        request.set_with_history(true);
         request.set_job(client.runtime().Random());
         const auto response = co_await AskUntilDone(client, request);
         if (failure.ok()) failure = response.status();

@@ -16,6 +16,7 @@
 #include "base/units.h"
 #include "host/services/directory_disk.h"
 #include "host/services/files.h"
+#include "host/services/look_ahead.h"
 #include "host/thread_pool.h"
 
 namespace upwell {
@@ -278,7 +279,8 @@ class DirectoryArchive final : public Archive {
 
 Result<std::unique_ptr<Archive>> OpenDirectoryArchive(HostRuntime& runtime, const fs::path& root) {
   // It may be a mount point that is still bare, so nothing is made yet.
-  const auto directory = OpenFile(root, O_RDONLY | O_DIRECTORY);
+  const auto look = LookAhead([root] { return OpenFile(root, O_RDONLY | O_DIRECTORY).status(); });
+  const Status directory = look.wait_for(0s) == std::future_status::ready ? look.get() : Status();
   if (directory.code() != Code::kNotFound) UPWELL_TRY(directory);
   auto shared = std::make_shared<Shared>(runtime, root);
   shared->existed = directory.ok();

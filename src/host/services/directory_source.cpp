@@ -10,6 +10,7 @@
 #include "base/scope.h"
 #include "base/semaphore.h"
 #include "host/services/files.h"
+#include "host/services/look_ahead.h"
 #include "host/services/own_files.h"
 #include "host/services/source_trace.h"
 #include "host/thread_pool.h"
@@ -186,16 +187,16 @@ Result<std::vector<SourceStat>> ListPath(const SourcePlaces& places, const std::
 
 class DirectorySource final : public SourceStore {
  public:
-  DirectorySource(HostRuntime& runtime, SourcePlaces places)
+  DirectorySource(HostRuntime& runtime, std::shared_future<SourcePlaces> places)
       : runtime_(runtime), places_(std::move(places)) {}
 
   Task<Result<SourceStat>> Stat(std::string path) override {
-    return Offload(FolderOf(path), [=, this] { return StatPath(places_, path); });
+    return Offload(FolderOf(path), [=, this] { return StatPath(Places(), path); });
   }
 
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
                                  std::int64_t size) override {
-    return Offload(FolderOf(path), [=, this] { return ReadPath(places_, path, offset, size); });
+    return Offload(FolderOf(path), [=, this] { return ReadPath(Places(), path, offset, size); });
   }
 
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override {
@@ -229,10 +230,13 @@ class DirectorySource final : public SourceStore {
 
   Task<Result<std::vector<std::string>>> NeededFor(const std::string& source,
                                                    const std::vector<std::string>& names) override {
-    return Offload(FolderOf(source), [=, this] { return TraceSource(places_, source, names); });
+    return Offload(FolderOf(source), [=, this] { return TraceSource(Places(), source, names); });
   }
 
  private:
+  // For the pool's threads. It waits while the mount of one of them hangs.
+  const SourcePlaces& Places() const { return places_.get(); }
+
   // Numbered folders, such as a Zarr array's, count as the one above them.
   static std::string FolderOf(const std::string& path) {
     return path.substr(0, path.find_last_not_of("/0123456789", path.rfind('/')) + 1);
@@ -241,7 +245,7 @@ class DirectorySource final : public SourceStore {
   Task<Result<std::vector<SourceStat>>> ListOnceSettled(std::string turn, std::string folder,
                                                         std::size_t limit = SIZE_MAX) {
     for (const MonotonicTime began = Now();; co_await Sleep((Now() - began) / 2)) {
-      auto stats = co_await Offload(turn, [=, this] { return ListPath(places_, folder, limit); });
+      auto stats = co_await Offload(turn, [=, this] { return ListPath(Places(), folder, limit); });
       if (stats.code() != Code::kUnavailable || Now() - began > kLongestCachedMiss) co_return stats;
     }
   }
@@ -263,7 +267,7 @@ class DirectorySource final : public SourceStore {
   }
 
   HostRuntime& runtime_;
-  const SourcePlaces places_;
+  const std::shared_future<SourcePlaces> places_;
   std::map<std::string, Semaphore> turns_;  // For the folders in use.
   Scope running_;
   ThreadPool threads_{"upwell-source", kMaxThreads};  // It waits for work that uses the places.
@@ -272,14 +276,18 @@ class DirectorySource final : public SourceStore {
 }  // namespace
 
 std::unique_ptr<SourceStore> OpenDirectorySource(HostRuntime& runtime, SourcePlaces places) {
-  for (auto* list : {&places.listed, &places.barred}) {
-    for (std::string& place : *list) {
-      std::error_code error;
-      const fs::path real = fs::weakly_canonical(place, error);
-      place = ((error ? fs::path(place) : real) / "").parent_path();
+  if (places.listed.empty()) places.barred.clear();
+  auto resolve = [places = std::move(places)]() mutable {
+    for (auto* list : {&places.listed, &places.barred}) {
+      for (std::string& place : *list) {
+        std::error_code error;
+        const fs::path real = fs::weakly_canonical(place, error);
+        place = ((error ? fs::path(place) : real) / "").parent_path();
+      }
     }
-  }
-  return std::make_unique<DirectorySource>(runtime, std::move(places));
+    return std::move(places);
+  };
+  return std::make_unique<DirectorySource>(runtime, LookAhead(std::move(resolve)));
 }
 
 }  // namespace upwell

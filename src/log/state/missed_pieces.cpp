@@ -30,4 +30,16 @@ bool MissedPieces::Has(const LostPiece& piece) const {
   });
 }
 
+bool MissedPieces::IsOnlyInHistory(const LostPiece& piece) const {
+  const ChunkKey& chunk = piece.key.chunk;
+  if (Has(piece) || catalog_.FindReadable(chunk) == nullptr) return false;
+  const auto& moments = catalog_.moments();
+  for (auto moment = moments.lower_bound({piece.key.version, ""});
+       moment != moments.end() && IsBareAt(piece, moment->first.first); ++moment) {
+    const auto array = catalog_.Find(chunk.array, *moment->second);
+    if (array && array->HasCellsIn(chunk)) return true;
+  }
+  return false;
+}
+
 }  // namespace upwell

@@ -23,6 +23,8 @@ class MissedPieces {
   // Whether the present, or a snapshot that a user took, may lack its cells. An image always
   // counts.
   bool Has(const LostPiece& piece) const;
+  // Whether moments of history may lack its cells, and nothing else does.
+  bool IsOnlyInHistory(const LostPiece& piece) const;
   // Whether it holds up flushes and backups.
   bool Awaits(const LostPiece& piece) const { return piece.awaited() && Has(piece); }
 

@@ -61,9 +61,11 @@ Task<Result<bool>> Adopter::Knows(std::uint64_t identity) { return Has(PlaceName
 Task<Status> Adopter::Note(std::uint64_t identity) { return archive_.Put(PlaceName(identity), {}); }
 
 Task<Result<bool>> Adopter::Has(std::string name) {
-  const Status found = (co_await archive_.Get(std::move(name), 0, 1)).status();
-  if (!found.ok() && found.code() != Code::kNotFound) co_return found;
-  co_return found.ok();
+  const Status found = (co_await archive_.Get(name, 0, 1)).status();
+  if (found.ok() || found.code() == Code::kNotFound) co_return found.ok();
+  // Its name is all that it says, so it counts even if it cannot be read.
+  UPWELL_CO_LET(places, co_await archive_.List(std::string(kPlaceFolder)));
+  co_return std::ranges::count(places, name, &ObjectEntry::name) > 0;
 }
 
 Task<Result<std::string>> Adopter::FindMissing() {

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "log/state/catalog_writer.h"
 #include "node/archive/catalog_patch.pb.h"
+#include "tiers/common/remove_each.h"
 
 namespace upwell {
 namespace {
@@ -54,14 +55,15 @@ Task<Status> PutCopies(Archive& archive, Copies names, Bytes object) {
 Task<Status> RemoveRecoveryPoints(Archive& archive, Version first, Version stop,
                                   Version kept_base) {
   UPWELL_CO_LET(objects, co_await archive.List(std::string(kRecoveryFolder)));
+  std::vector<std::string> names;
   for (const ObjectEntry& object : objects) {
     const Version taken_at = VersionIn(object.name);
     const bool old_base =
         taken_at != kept_base && std::ranges::count(CatalogBaseCopies(taken_at), object.name) > 0;
     if (first <= taken_at && taken_at < stop && (old_base || ParseRecoveryPointName(object.name)))
-      UPWELL_CO_TRY(co_await archive.Remove(object.name));
+      names.push_back(object.name);
   }
-  co_return Status();
+  co_return co_await RemoveEach(names.size(), [&](std::size_t i) { return archive.Remove(names[i]); });
 }
 
 Bytes EncodeRecoveryPoint(const LogState& state, CatalogBase* base) {

@@ -16,6 +16,9 @@ namespace {
 constexpr Duration kCheckTimeout = 30s;
 constexpr Duration kCatchUpTime = 2s;
 constexpr Duration kLateAfter = 2s;
+// For one request about an object that the cluster can do without.
+constexpr Duration kLeastPatience = 4s;
+constexpr int kRoundTripsOfRequestPatience = 16;
 constexpr std::size_t kLooksAtOnce = 64;
 constexpr Duration kQuickestLasts = 10s;
 constexpr Duration kLeastRise = 100ms;
@@ -57,6 +60,10 @@ auto GuardedArchive::Busy() {
 auto GuardedArchive::Waiting() {
   return absl::Cleanup(
       [this, since = waiting_since_.insert(Now())] { waiting_since_.erase(since); });
+}
+
+Duration GuardedArchive::patience() const {
+  return kLeastPatience + kRoundTripsOfRequestPatience * round_trip_;
 }
 
 // It rises by steps, since requests that hung through an outage say nothing of the next ones.
@@ -120,10 +127,38 @@ Task<Result<Version>> GuardedArchive::PutPulse(Version position) {
   UPWELL_CO_LET(identity, co_await sight.pinned.archive->Identify());
   UPWELL_CO_TRY(co_await adopter_.Adopt(identity));
   const pb::Found found = log_.state().found;
-  const Status copied = co_await sight.pinned.archive->Copy(AnchorName(found, sight.pulse),
-                                                            PulseName(found.cluster_id(), pulse));
+  Archive& archive = *sight.pinned.archive;
+  const std::string name = PulseName(found.cluster_id(), pulse);
+  Status copied;
+  if (std::exchange(uncopied_pulse_, {}) == sight.pulse.position &&
+      sight.pulse.position != Version{}) {
+    copied = co_await PutPulseBeside(archive, sight.pulse, name);
+  } else {
+    copied = (co_await Within(Now() + patience(), archive.Copy(AnchorName(found, sight.pulse), name)))
+                 .value_or(Status(Code::kUnavailable, "it does not answer"));
+    if (!copied.ok() && copied.code() != Code::kOutdated && copied.code() != Code::kNoSpace)
+      uncopied_pulse_ = sight.pulse.position;
+  }
   if (!copied.ok()) co_return copied.code() == Code::kNotFound ? Away(copied) : copied;
   co_return sight.pulse.position;
+}
+
+// For a logged pulse that is there but cannot be read. The new one is copied from an older anchor,
+// and one page of a listing then shows that it has reached a place with the logged one.
+Task<Status> GuardedArchive::PutPulseBeside(Archive& archive, Pulse logged, std::string name) {
+  const pb::Found found = log_.state().found;
+  UPWELL_CO_LET(markers, co_await ReadMarkers(archive, found.cluster_id()));
+  if (!markers.Has(logged)) co_return Error(Code::kUnavailable, "the archive was away for a moment");
+  const auto next = std::ranges::lower_bound(markers.pulses, logged);
+  const Pulse older = next == markers.pulses.begin() ? Pulse() : *std::prev(next);
+  UPWELL_CO_TRY(co_await archive.Copy(
+      older == Pulse() ? MarkerName(found.cluster_id()) : PulseName(found.cluster_id(), older), name));
+  UPWELL_CO_LET(entries, co_await archive.List(std::string(kMarkerFolder)));
+  const auto stored = std::ranges::find(entries, name, &ObjectEntry::name);
+  const auto beside = std::ranges::find(entries, AnchorName(found, logged), &ObjectEntry::name);
+  if (stored != entries.end() && beside != entries.end() && stored->page == beside->page)
+    co_return Status();
+  co_return Error(Code::kUnavailable, "the archive was away for a moment");
 }
 
 Task<Status> GuardedArchive::MendPulse() {
@@ -222,6 +257,7 @@ Task<Result<Bytes>> GuardedArchive::TimedGet(std::string name, std::int64_t offs
 
 Status GuardedArchive::silence() const {
   UPWELL_TRY(hung_reads_.trouble());
+  UPWELL_TRY(removals_.trouble());
   if (!scheduler().hangs()) return {};
   return {Code::kUnavailable, "it answers no reads; cells in memory and on disk are still served"};
 }
@@ -299,7 +335,7 @@ Task<Status> GuardedArchive::Remove(std::string name) {
     const Result<bool> held = co_await prober_.IsOurs(name);
     if (!held.ok() || !*held) co_return held.status();
   }
-  const Status removed = co_await pinned.archive->Remove(std::move(name));
+  const Status removed = co_await removals_.Remove(pinned.archive, std::move(name), patience());
   if (!removed.ok()) ++failed_removals_;
   co_return removed;
 }
@@ -398,7 +434,7 @@ Task<Result<GuardedArchive::Sight>> GuardedArchive::Look() {
   const Pulse pulse = trail_.Logged();
   if (Sabotaged("trust-the-path") ||
       (place_ == 0 && pulse.position != Version{} && Now() < inspected_at_ + kInspectionLasts &&
-       co_await HasAnchor(store_, AnchorName(log_.state().found, pulse)))) {
+       (co_await Within(Now() + patience(), HasAnchor(store_, AnchorName(log_.state().found, pulse)))).value_or(false))) {
     UPWELL_CO_LET(pinned, co_await store_.Pin());
     co_return Sight{pinned, pulse};
   }

@@ -10,6 +10,7 @@
 #include "node/archive/markers.h"
 #include "node/archive/prober.h"
 #include "node/archive/pulse_trail.h"
+#include "node/archive/removals.h"
 #include "node/common/exit.h"
 #include "node/replica/log_view.h"
 #include "runtime/archive.h"
@@ -37,7 +38,7 @@ class GuardedArchive final : public ScheduledArchive {
   bool KeepsFailing(const std::string& name) const override {
     return hung_reads_.KeepsFailing(name);
   }
-  Task<> AwaitVerdict(std::string name) const { return hung_reads_.AwaitVerdict(std::move(name)); }
+  Task<> AwaitVerdict(std::string name) const override { return hung_reads_.AwaitVerdict(std::move(name)); }
   Duration longest_hang() const override { return hung_reads_.longest_hang(); }
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Result<std::vector<ObjectEntry>>> ListToRead(std::string folder) override;
@@ -45,7 +46,7 @@ class GuardedArchive final : public ScheduledArchive {
   // Unknown while the path shows another place.
   Task<std::optional<std::int64_t>> FreeBytes() override;
 
-  // Removes an object that this node uploaded for a root which it never proposed.
+  // Removes an object that this node uploaded for a root which it never proposed, or ballast.
   Task<Status> Discard(std::string name);
 
   // The puts into a folder while this is kept. They count only once `PulseKeeper` confirms them.
@@ -94,7 +95,7 @@ class GuardedArchive final : public ScheduledArchive {
   // other.
   Task<Status> MarkIfNew();
 
-  // Why reads from the archive hang, if they do.
+  // Why reads or deletions in the archive hang, if they do.
   Status silence() const;
   // Whether reads hang, or some look or put has been waiting for seconds.
   bool IsLate() const;
@@ -126,6 +127,8 @@ class GuardedArchive final : public ScheduledArchive {
   Task<> ForgetSight(MonotonicTime at);
   Task<Result<Bytes>> GuardedGet(std::string name, std::int64_t offset, std::int64_t size);
   Task<Result<Bytes>> TimedGet(std::string name, std::int64_t offset, std::int64_t size);
+  Duration patience() const;
+  Task<Status> PutPulseBeside(Archive& archive, Pulse logged, std::string name);
   Task<Result<Sight>> Inspect();
   Task<Result<Pulse>> LoggedPulseIn(const Markers& markers, Pulse earlier_pulse);
   Status Judge(const Markers& markers, std::uint64_t place);
@@ -160,6 +163,8 @@ class GuardedArchive final : public ScheduledArchive {
   int transfers_ = 0;
   Signal idle_;
   Scope looking_;
+  Removals removals_;
+  Version uncopied_pulse_{};  // The last try at copying it has failed.
   HungReads hung_reads_{store_, [this]() -> Task<Status> { co_return (co_await Enter()).status(); },
                         [this](std::string name) { return Holds({std::move(name)}); }};
   Adopter adopter_;  // Last, since its check uses all of the above.

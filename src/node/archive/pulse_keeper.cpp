@@ -2,6 +2,7 @@
 
 #include "base/sabotage.h"
 #include "base/scope.h"
+#include "tiers/common/remove_each.h"
 
 namespace upwell {
 namespace {
@@ -147,7 +148,7 @@ Task<Status> PulseKeeper::RemoveOldPulses(std::vector<Pulse> old) {
     return pulse.life != found.life() || pulse.position >= log_.state().pulse;
   });
   old.resize(old.size() - std::min(old.size(), kKeptPulses));
-  co_return co_await ForEach(old.size(), kKeptPulses, [&](std::size_t i) -> Task<Status> {
+  co_return co_await RemoveEach(old.size(), [&](std::size_t i) -> Task<Status> {
     if (archive_.is_billed())
       UPWELL_CO_TRY(co_await archive_.Remove(SpareName(found.cluster_id(), old[i])));
     co_return co_await archive_.Remove(PulseName(found.cluster_id(), old[i]));

@@ -34,9 +34,13 @@ Answered<ReadObjectMethod> BackupService::Read(const pb::ReadObjectRequest& requ
                     request.size(), request.offset());
   }
   const auto permit = co_await reading_.Acquire(request.size());
-  UPWELL_CO_LET(data, co_await archive_.Get(request.name(), request.offset(), request.size()));
+  const Result<Bytes> data = co_await archive_.Get(request.name(), request.offset(), request.size());
+  // The backup then turns to a twin or the parity at once. It has no time to wait for the verdict.
+  if (!data.ok() && archive_.KeepsFailing(request.name()))
+    co_return Status(Code::kDataLoss, data.status().message());
+  UPWELL_CO_TRY(data);
   Answer<pb::ReadObjectResponse> answer;
-  answer.message.set_data(std::string(data.text()));
+  answer.message.set_data(std::string(data->text()));
   co_return answer;
 }
 

@@ -17,6 +17,9 @@ constexpr Duration kRoundPause = 250ms;
 // Between looks at a damaged shard: this long, and so many times as long as the look took.
 constexpr Duration kLeastRest = 3s;
 constexpr int kRestFactor = 10;
+// Between rebuilds for which no listing gives a reason. They pause write-back, so the rests double.
+constexpr Duration kLeastRebuildRest = 30s;
+constexpr int kRestsPerRebuildOfDoubts = 50;
 constexpr std::size_t kMaxChunksListed = 4096;
 constexpr std::int64_t kChunksBetweenYields = 4096;
 // Each adds 500 bytes to the shard's root in the log, so an archive that keeps losing pages must
@@ -91,7 +94,10 @@ Task<Status> IndexDoctor::TakeCensus(ShardId shard) {
   co_return co_await roots_.Replace(root, std::move(counted));
 }
 
-Task<Result<IndexDoctor::Damage>> IndexDoctor::Examine(ShardId shard) { return Look(shard, true); }
+Task<Result<IndexDoctor::Damage>> IndexDoctor::Examine(ShardId shard) {
+  const auto giving_up = index_.pages().GiveUpOnFailing(shard);
+  co_return co_await Look(shard, true);
+}
 
 Task<Result<IndexDoctor::Damage>> IndexDoctor::Look(ShardId shard, bool whole_index) {
   const ShardRoot root = log_.RootOf(shard);
@@ -193,7 +199,7 @@ Task<Status> IndexDoctor::FindDoubtedIn(const ShardRoot& root, const Doubt& doub
   co_return Status();
 }
 
-// Ends the doubts once nothing is amiss, and tries to settle them when their objects have changed.
+// Ends the doubts once nothing is amiss, and tries to settle them now and then.
 // Call it after a look at the whole index.
 Task<Status> IndexDoctor::ReviewDoubts(ShardId shard) {
   const ShardRoot root = log_.RootOf(shard);
@@ -217,14 +223,20 @@ Task<Status> IndexDoctor::ReviewDoubts(ShardId shard) {
     const std::optional<ObjectId> object = ParseObjectName(shard, entry.name);
     if (object && object->revision < revision) held += Checksum(BytesOf(*object), entry.size_bytes);
   }
-  if (held == patients_[shard].held) co_return Status();
+  // No listing shows that an object has been put over a damaged one, or answers again.
+  if (held == patients_[shard].held && Now() < patients_[shard].rebuilds_at) co_return Status();
+  const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await CheckIndex(index_, root));
   UPWELL_CO_TRY(co_await Rebuild(shard));
-  patients_[shard].held = held;
+  Patient& rebuilt = patients_[shard];
+  if (std::exchange(rebuilt.held, held) != held) rebuilt.held_since = Now();
+  rebuilt.rebuilds_at = Now() + std::max({kLeastRebuildRest, Now() - rebuilt.held_since,
+                                          kRestsPerRebuildOfDoubts * (Now() - began)});
   co_return (co_await Look(shard, true)).status();
 }
 
 Task<Status> IndexDoctor::Repair(ShardId shard) {
+  const auto giving_up = index_.pages().GiveUpOnFailing(shard);
   const ShardRoot root = log_.RootOf(shard);
   bool sound = DoubtsOf(root.pointer).empty();
   for (IndexScrub scrub; sound && !scrub.done();) {
@@ -238,6 +250,7 @@ Task<Status> IndexDoctor::Repair(ShardId shard) {
 
 Task<Status> IndexDoctor::Rebuild(ShardId shard) {
   const auto turn = co_await rebuilding_.Acquire();
+  const auto giving_up = index_.pages().GiveUpOnFailing(shard);
   const RootWriter::Pause pause = roots_.PauseWriteBack(shard);
   const ShardRoot root = log_.RootOf(shard);
   spdlog::warn("rebuilding the archive's index of shard {} from its packs", Raw(shard));

@@ -47,6 +47,8 @@ class IndexDoctor {
     // A digest of the objects that were older than the last doubt at the last rebuild. Another
     // means that some were restored.
     std::uint64_t held = 0;
+    MonotonicTime held_since = Now();
+    MonotonicTime rebuilds_at = kNever;  // Even if the digest stays.
     MonotonicTime doubt_mattered = Now();
   };
 

@@ -8,7 +8,22 @@ namespace {
 
 constexpr Duration kAnswerWait = 1s;
 constexpr Duration kJobLife = 1min;  // After its caller last asked.
+// A list is then given from what is known, since a sick archive may take minutes to examine.
+constexpr Duration kWaitForSickArchive = 5s;
 constexpr std::size_t kMaxLossesPerShard = 65'536;
+
+void AddHolders(const LostPiece& piece, Loss* loss) {
+  if (loss == nullptr) return;
+  for (const NodeId node : piece.holders) {
+    if (std::ranges::count(loss->nodes, Raw(node)) == 0) loss->nodes.push_back(Raw(node));
+  }
+  std::ranges::sort(loss->nodes);
+}
+
+Status CheckOwns(const LogView& log, ShardId shard) {
+  if (log.Owns(shard)) return {};
+  return Error(Code::kWrongNode, "this node does not own shard {}", Raw(shard));
+}
 
 }  // namespace
 
@@ -19,22 +34,43 @@ Answered<LossesMethod> LossService::Serve(const pb::LossesRequest& request) {
   const auto [job, added] = jobs_.try_emplace(request.job());
   job->second.asked = Now();
   const Future<Result<pb::LossesResponse>> outcome = job->second.outcome;
+  const MonotonicTime began = job->second.began;
   // As the cluster's own work, or that would go first for ever while this holds the mender's turn.
   if (added) work_.Spawn(OnBehalfOf(Requester(), Work(request, outcome)));
-  if (!co_await outcome.Wait(Now() + kAnswerWait)) co_return Answer<pb::LossesResponse>{};
+  if (!co_await outcome.Wait(Now() + kAnswerWait)) {
+    if (request.action() != pb::LossesRequest::LIST || Now() < began + kWaitForSickArchive ||
+        !IsArchiveSick(began)) {
+      co_return Answer<pb::LossesResponse>{};
+    }
+    UPWELL_CO_TRY(co_await barriers_.Pass());
+    jobs_.erase(request.job());
+    UPWELL_CO_TRY(CheckOwns(log_, ShardId{request.shard()}));
+    co_return Answer<pb::LossesResponse>{
+        Report(request, {Code::kUnavailable, "the archive is still being examined"})};
+  }
   jobs_.erase(request.job());
   UPWELL_CO_TRY(outcome.value());
   co_return Answer<pb::LossesResponse>{*outcome.value()};
 }
 
 Task<> LossService::Work(pb::LossesRequest request, Future<Result<pb::LossesResponse>> outcome) {
-  outcome.Set(co_await Act(ShardId{request.shard()}, request.action()));
+  Semaphore::Permit turn;
+  if (request.action() == pb::LossesRequest::LIST) {
+    turn = co_await listing_.try_emplace(ShardId{request.shard()}, 1).first->second.Acquire();
+    if (!jobs_.contains(request.job())) co_return;  // It has been answered meanwhile.
+  }
+  outcome.Set(co_await Act(request));
 }
 
-Task<Result<pb::LossesResponse>> LossService::Act(ShardId shard, pb::LossesRequest::Action action) {
+bool LossService::IsArchiveSick(MonotonicTime since) const {
+  return archive_.IsLate() || !archive_.silence().ok() || archive_.last_refusal().at >= since;
+}
+
+Task<Result<pb::LossesResponse>> LossService::Act(pb::LossesRequest request) {
+  const ShardId shard{request.shard()};
+  const pb::LossesRequest::Action action = request.action();
   UPWELL_CO_TRY(co_await barriers_.Pass());
-  const Status deposed = Error(Code::kWrongNode, "this node does not own shard {}", Raw(shard));
-  if (!log_.Owns(shard)) co_return deposed;
+  UPWELL_CO_TRY(CheckOwns(log_, shard));
   if (action == pb::LossesRequest::REPAIR) UPWELL_CO_TRY(co_await Repair(shard));
   UPWELL_CO_TRY(co_await mender_.Refresh(shard));
   if (action == pb::LossesRequest::ACCEPT) UPWELL_CO_TRY(co_await mender_.GiveUp(shard));
@@ -42,11 +78,15 @@ Task<Result<pb::LossesResponse>> LossService::Act(ShardId shard, pb::LossesReque
   Status examined = (co_await doctor_.Examine(shard)).status();
   if (examined.ok() && shard == ShardId{}) examined = co_await manifests_.Examine();
   if (examined.code() == Code::kOutdated) co_return examined;
-  if (!log_.Owns(shard)) co_return deposed;
+  UPWELL_CO_TRY(CheckOwns(log_, shard));
+  co_return Report(request, examined);
+}
 
+pb::LossesResponse LossService::Report(const pb::LossesRequest& request,
+                                       const Status& examined) const {
   pb::LossesResponse response;
   response.set_done(true);
-  std::vector<Loss> losses = KnownIn(shard);
+  std::vector<Loss> losses = KnownIn(ShardId{request.shard()}, request.with_history());
   losses.resize(std::min(losses.size(), kMaxLossesPerShard));
   if (!examined.ok())
     losses.push_back({.cause = Loss::Cause::kUnchecked, .detail = examined.message()});
@@ -59,7 +99,7 @@ Task<Result<pb::LossesResponse>> LossService::Act(ShardId shard, pb::LossesReque
     out->mutable_nodes()->Assign(loss.nodes.begin(), loss.nodes.end());
     out->set_detail(loss.detail);
   }
-  co_return response;
+  return response;
 }
 
 // An image that the archive lacks may still be in a cache.
@@ -86,7 +126,7 @@ std::vector<Loss> LossService::Known() const {
   return losses;
 }
 
-std::vector<Loss> LossService::KnownIn(ShardId shard) const {
+std::vector<Loss> LossService::KnownIn(ShardId shard, bool with_history) const {
   std::vector<Loss> losses;
   std::map<ChunkKey, std::size_t> listed;  // Each chunk once, under the first cause that is found.
   const auto add = [&](const ChunkKey& chunk, Loss::Cause cause, std::string detail,
@@ -107,8 +147,13 @@ std::vector<Loss> LossService::KnownIn(ShardId shard) const {
   };
 
   std::vector<LostPiece> pieces = mender_.Outstanding(shard);
+  std::vector<LostPiece> in_history;
   if (!pieces.empty()) {
     const MissedPieces missed(*log_.state().catalog);
+    if (with_history) {
+      std::ranges::copy_if(pieces, std::back_inserter(in_history),
+                           std::bind_front(&MissedPieces::IsOnlyInHistory, &missed));
+    }
     std::erase_if(pieces, [&](const LostPiece& piece) {
       return !missed.Has(piece) && std::ranges::none_of(log_.state().nodes, [&](const auto& node) {
         return node.second.draining && HoldsUpDrain(*log_.state().catalog, piece, node.first);
@@ -116,12 +161,7 @@ std::vector<Loss> LossService::KnownIn(ShardId shard) const {
     });
   }
   for (const LostPiece& piece : pieces) {
-    Loss* loss = piece.awaited() ? add(piece.key.chunk, Loss::Cause::kAwaitsDisk, "") : nullptr;
-    if (loss == nullptr) continue;
-    for (const NodeId node : piece.holders) {
-      if (std::ranges::count(loss->nodes, Raw(node)) == 0) loss->nodes.push_back(Raw(node));
-    }
-    std::ranges::sort(loss->nodes);
+    if (piece.awaited()) AddHolders(piece, add(piece.key.chunk, Loss::Cause::kAwaitsDisk, ""));
   }
   for (const LostPiece& piece : pieces) {
     const Loss::Cause of_image = piece.key.version == Version{} ? Loss::Cause::kSource
@@ -153,6 +193,11 @@ std::vector<Loss> LossService::KnownIn(ShardId shard) const {
     if (known.secured) add(name.chunk, Loss::Cause::kObject, known.image.object);
   }
   for (const ChunkKey& chunk : damage_.Unreviewed(shard)) add(chunk, Loss::Cause::kObject, "");
+  for (const LostPiece& piece : in_history) {
+    Loss* loss = add(piece.key.chunk, Loss::Cause::kInHistory, "");
+    if (piece.awaited() && loss != nullptr && loss->cause == Loss::Cause::kInHistory)
+      AddHolders(piece, loss);
+  }
   return losses;
 }
 

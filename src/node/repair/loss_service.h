@@ -16,10 +16,11 @@ namespace upwell {
 
 class LossService {
  public:
-  LossService(const LogView& log, Barriers& barriers, const PieceStore& pieces,
+  LossService(const LogView& log, const GuardedArchive& archive, Barriers& barriers, const PieceStore& pieces,
               const Images& images, Scrubber& scrubber, Rescuer& rescuer, Mender& mender,
               IndexDoctor& doctor, ManifestKeeper& manifests, DamageList& damage)
       : log_(log),
+        archive_(archive),
         barriers_(barriers),
         pieces_(pieces),
         images_(images),
@@ -39,14 +40,18 @@ class LossService {
   struct Job {
     Future<Result<pb::LossesResponse>> outcome;
     MonotonicTime asked;
+    MonotonicTime began = Now();
   };
 
   Task<> Work(pb::LossesRequest request, Future<Result<pb::LossesResponse>> outcome);
-  Task<Result<pb::LossesResponse>> Act(ShardId shard, pb::LossesRequest::Action action);
+  Task<Result<pb::LossesResponse>> Act(pb::LossesRequest request);
+  bool IsArchiveSick(MonotonicTime since) const;
+  pb::LossesResponse Report(const pb::LossesRequest& request, const Status& examined) const;
   Task<Status> Repair(ShardId shard);
-  std::vector<Loss> KnownIn(ShardId shard) const;
+  std::vector<Loss> KnownIn(ShardId shard, bool with_history = false) const;
 
   const LogView& log_;
+  const GuardedArchive& archive_;
   Barriers& barriers_;
   const PieceStore& pieces_;
   const Images& images_;
@@ -57,6 +62,7 @@ class LossService {
   ManifestKeeper& manifests_;
   DamageList& damage_;
   std::map<std::uint64_t, Job> jobs_;
+  std::map<ShardId, Semaphore> listing_;  // One listing of a shard at a time.
   Scope work_;
 };
 

@@ -114,10 +114,12 @@ Task<Status> ManifestKeeper::Scrub(const ObjectEntry& object) {
   if (options_.scrub_rate_bytes_per_s > 0)
     co_await Sleep(Duration(1s) * (2 * object.size_bytes) / options_.scrub_rate_bytes_per_s);
   const auto sound = co_await ReadManifestObject(archive_, object.name);
-  if (!sound.ok()) co_return IsLoss(sound.code()) ? Status() : sound.status();
+  const Status own = co_await TakeFailingForLost(archive_, object.name, sound.status());
+  if (!own.ok()) co_return IsLoss(own.code()) ? Status() : own;
   const std::string twin = TwinOfManifest(object.name);
-  const auto other = co_await ReadManifestObject(archive_, twin);
-  if (!IsLoss(other.code())) co_return other.status();
+  const Status read = (co_await ReadManifestObject(archive_, twin)).status();
+  const Status other = co_await TakeFailingForLost(archive_, twin, read);
+  if (!IsLoss(other.code())) co_return other;
   const std::vector<Bytes> contents{*sound};
   co_return co_await archive_.Put(twin, contents);
 }

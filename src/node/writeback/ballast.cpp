@@ -33,8 +33,12 @@ Task<> Ballast::Run() {
     unwanted_periods = wanted > 0 ? 0 : std::min(unwanted_periods + 1, kPeriodsBeforeRefill);
     if (!full && wanted == 0 && unwanted_periods < kPeriodsBeforeRefill) continue;
     if (!full && (Now() < refills_at || wanted == stored.value_or(0))) continue;
+    // Most buckets have no quota, so there it must not slow write-back down.
+    const bool is_bucket = roots_.archive().is_billed();
+    if (!full && is_bucket && log_.state().recoverable < log_.machine().checkpoint().version)
+      continue;
     refills_at = Now() + kPeriodsBeforeRefill * options_.upkeep_period;
-    if (stored == wanted || !co_await roots_.archive().FreeBytes()) continue;
+    if (stored == wanted || (!is_bucket && !co_await roots_.archive().FreeBytes())) continue;
     const bool acts = full
                           ? co_await IsInTheWay()
                           : (co_await roots_.room().CheckReserve(wanted * kBallastPieceBytes)).ok();
@@ -59,7 +63,8 @@ Task<bool> Ballast::IsInTheWay() {
 
 Task<Status> Ballast::Resize(std::int64_t pieces) {
   GuardedArchive& archive = roots_.archive();
-  UPWELL_CO_LET(surplus, co_await archive.List(std::string(kFolder)));
+  // A bucket that is over its quota refuses the probes of `List` and `Remove`.
+  UPWELL_CO_LET(surplus, co_await archive.ListToRead(std::string(kFolder)));
   for (std::int64_t number = 0; number < pieces; ++number) {
     const std::string name = fmt::format("{}{}", kFolder, number);
     const auto is_it = [&name](const ObjectEntry& entry) { return entry.name == name; };
@@ -71,7 +76,7 @@ Task<Status> Ballast::Resize(std::int64_t pieces) {
     const bool is_own =
         entry.size_bytes == kBallastPieceBytes &&
         entry.name.find_first_not_of("0123456789", kFolder.size()) == std::string::npos;
-    if (is_own) UPWELL_CO_TRY(co_await archive.Remove(entry.name));
+    if (is_own) UPWELL_CO_TRY(co_await archive.Discard(entry.name));
   }
   co_return Status();
 }

@@ -7,8 +7,7 @@ namespace upwell {
 
 // `ArchiveRoom` only leaves that room free, which is no use under a quota, or once other programs
 // have filled the file system. Each node stores as many of these objects as it needs, and deletes
-// them when a full archive has something to free. An archive that does not tell its free room gets
-// none.
+// them when a full archive has something to free.
 class Ballast {
  public:
   static constexpr std::string_view kFolder = "ballast/";

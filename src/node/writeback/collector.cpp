@@ -14,8 +14,10 @@ constexpr Duration kMaxRecollectPause = 24h;
 constexpr std::int64_t kObjectsWithoutRest = 1000;
 constexpr Duration kRestPerObject = 50ms;
 // Where requests are billed, what new roots replace is cheaper to keep for this many intervals than
-// to look for each time. What users have freed goes at once.
+// to look for each time. What users have freed goes at once. A shard that has doubled is
+// listed too, since the ballast goes by its size.
 constexpr int kBilledRestIntervals = 16;
+constexpr std::int64_t kLeastGrowthBytes = kMiB;
 
 }  // namespace
 
@@ -67,6 +69,8 @@ void Collector::NoteFreedThrough(ShardId shard, Version version) {
 
 Task<Result<Collection>> Collector::Collect(ShardRoot root, std::vector<ShardRoot> earlier,
                                             Freeing freeing, WantedObjects wanted) {
+  if (roots_.IsBeingRebuilt(root.shard))
+    co_return Error(Code::kOutdated, "the index of shard {} is being rebuilt", Raw(root.shard));
   Result<Collection> done = co_await index_.CollectGarbage(root, SparedBefore(), std::move(earlier),
                                                            freeing, std::move(wanted));
   troubles_.erase(root.shard);
@@ -79,6 +83,7 @@ Task<Result<Collection>> Collector::Collect(ShardRoot root, std::vector<ShardRoo
   if (done->met_rebuild) (void)co_await roots_.FenceRebuilds(root);
   roots_.room().NoteSets(root.shard, done->successor_bytes);
   progress_[root.shard].stored_bytes = done->left_bytes;
+  roots_.added_bytes(root.shard) = 0;
   if (done->freed_bytes > 0) progress_[root.shard].last_deletion = Now();
   co_return done;
 }
@@ -169,7 +174,9 @@ Task<> Collector::Run() {
         continue;
       }
       const Version freed = freed_by_point_;
-      if (roots_.archive().is_billed() && last.freed == freed &&
+      const bool has_doubled =
+          roots_.added_bytes(shard) > std::max(progress_[shard].stored_bytes, kLeastGrowthBytes);
+      if (roots_.archive().is_billed() && last.freed == freed && !has_doubled &&
           !recoverable_roots_[Raw(shard)].pointer.empty() &&
           Now() < last.done + kBilledRestIntervals * options_.checkpoint_interval) {
         continue;
@@ -181,7 +188,10 @@ Task<> Collector::Run() {
       const Version recoverable = log_.state().recoverable;
       const Freeing freeing =
           co_await roots_.room().IsShort() ? Freeing::kAll : Freeing::kWorthwhile;
-      const Result<Collection> done = co_await Collect(root, {}, freeing);
+      // A rebuild since the point may have taken up older packs, and its mark may be out of sight.
+      std::vector<ShardRoot> later;
+      if (log_.RootOf(shard).pointer != root.pointer) later.push_back(log_.RootOf(shard));
+      const Result<Collection> done = co_await Collect(root, std::move(later), freeing);
       if (!done.ok()) continue;
       last.has_garbage = spared != Version{};
       if (!last.has_garbage) NoteFreedThrough(shard, recoverable);

@@ -2,6 +2,7 @@
 
 #include "log/history/moments.h"
 #include "log/state/encoding.h"
+#include "node/writeback/ballast.h"
 #include "tiers/archive/moved_images.h"
 
 namespace upwell {
@@ -22,6 +23,8 @@ constexpr int kMostPeriodsPerRound = 30;
 
 // Room comes free a pack at a time.
 struct HeldPack {
+  std::int64_t live_bytes() const { return bytes - held_bytes; }
+
   std::int64_t bytes = 0;
   std::int64_t held_bytes = 0;
   std::map<const SnapshotEntry*, std::int64_t> by_holder;
@@ -172,15 +175,36 @@ Task<Status> HistoryRoom::Count(HeldRoom& held, bool at_once, std::int64_t& wait
         pack.is_present_in_point |= image->version <= point && point <= holder->version;
       }
     }
+    std::erase_if(packs, [at_once](const auto& entry) {
+      const HeldPack& pack = entry.second;
+      return (at_once && pack.is_present_in_point) || !IsWorthMoving(pack.live_bytes(), pack.bytes);
+    });
+    std::int64_t least_move_bytes = INT64_MAX;
     for (const auto& [name, pack] : packs) {
-      if ((at_once && pack.is_present_in_point) ||
-          !IsWorthMoving(pack.bytes - pack.held_bytes, pack.bytes))
-        continue;
+      if (pack.live_bytes() > 0) least_move_bytes = std::min(least_move_bytes, pack.live_bytes());
+    }
+    Result<bool> may_move = true;
+    if (least_move_bytes != INT64_MAX && (at_once || !(co_await roots_.room().CheckReserve()).ok()))
+      may_move = co_await HasRoomToMove(shard, least_move_bytes);
+    UPWELL_CO_TRY(may_move);
+    for (const auto& [name, pack] : packs) {
+      if (pack.live_bytes() > 0 && !*may_move) continue;
       for (const auto& [holder, bytes] : pack.by_holder) held.Add(*holder, bytes);
     }
   }
   if (gave_way_at == gave_way_at_) co_return Status();
   co_return Error(Code::kOutdated, "history has given way meanwhile");
+}
+
+// The ballast goes once history has given way.
+Task<Result<bool>> HistoryRoom::HasRoomToMove(ShardId shard, std::int64_t live_bytes) {
+  UPWELL_CO_LET(ballast, co_await roots_.archive().ListToRead(std::string(Ballast::kFolder)));
+  std::int64_t bytes = live_bytes + roots_.room().BytesAfterMove();
+  for (const ObjectEntry& piece : ballast) bytes -= piece.size_bytes;
+  if (bytes <= 0) co_return true;
+  const Status proved = co_await roots_.ProveRoom(log_.RootOf(shard), bytes);
+  if (proved.code() != Code::kNoSpace) UPWELL_CO_TRY(proved);
+  co_return proved.ok();
 }
 
 pb::HistoryEdit& HistoryRoom::AddEdit(std::vector<pb::Record>& records) {

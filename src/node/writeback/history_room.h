@@ -41,6 +41,8 @@ class HistoryRoom {
   // With `at_once`, it counts what could be freed with no newer recovery point. That includes the
   // writes that wait, and `waiting_bytes` gets the size of them all, before compression.
   Task<Status> Count(HeldRoom& held, bool at_once, std::int64_t& waiting_bytes);
+  // Whether that much could be moved out of a pack, without which it cannot be freed.
+  Task<Result<bool>> HasRoomToMove(ShardId shard, std::int64_t live_bytes);
   pb::HistoryEdit& AddEdit(std::vector<pb::Record>& records);
   Task<Status> Forget(std::map<std::string, Version> through);
 

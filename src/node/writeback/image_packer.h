@@ -17,9 +17,9 @@ class ImagePacker {
     bool attached = false;  // Whether files are attached to its array.
   };
 
-  ImagePacker(Runtime& runtime, TierManager& tiers, const DirtyChunks& dirty, Images& images,
+  ImagePacker(const LogView& log, Runtime& runtime, TierManager& tiers, const DirtyChunks& dirty, Images& images,
               std::int64_t pack_bytes)
-      : runtime_(runtime), tiers_(tiers), dirty_(dirty), images_(images), pack_bytes_(pack_bytes) {}
+      : log_(log), runtime_(runtime), tiers_(tiers), dirty_(dirty), images_(images), pack_bytes_(pack_bytes) {}
 
   // The shard's oldest unarchived commits: about that many bytes of images, few of which a later
   // slice uploads again. With `fill_set`, also enough for a set of packs. It ends at the last
@@ -58,6 +58,7 @@ class ImagePacker {
   Task<Result<Bytes>> EncodeImage(ShardUpdate& update, const Job& job, const Turn& turn,
                                   std::vector<LostPiece>& lost_bases);
 
+  const LogView& log_;
   Runtime& runtime_;
   TierManager& tiers_;
   const DirtyChunks& dirty_;

@@ -69,6 +69,7 @@ Task<Status> RootWriter::Advance(ShardRoot base, ReadableViews views, WriteBack 
   };
   const Status status =
       co_await room_.Try(base.shard, TryToAdvance(base, views, counted), added_bytes);
+  if (status.ok()) added_bytes_[base.shard] += added_bytes;
   if (status.code() != Code::kNoSpace) co_return status;
   co_await DiscardAbandoned(base.shard);
   // The first sweep also lets go of what an earlier owner has abandoned.

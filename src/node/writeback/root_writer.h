@@ -40,6 +40,9 @@ class RootWriter {
   // unless the archive then has the room that it takes to free them.
   Task<Status> Move(ShardRoot base, std::vector<PackRow> packs);
 
+  // Fails with kNoSpace unless the archive takes a trial object of that size.
+  Task<Status> ProveRoom(const ShardRoot& base, std::int64_t bytes);
+
   // Logs a root that replaces what is damaged in `root` with what `mend` gives the update.
   Task<Status> Repair(ShardRoot root, Edit mend);
 
@@ -55,9 +58,12 @@ class RootWriter {
   // It lists what is uploaded meanwhile, for `Replace`.
   using Pause = std::shared_ptr<const GuardedArchive::Uploads>;
   Pause PauseWriteBack(ShardId shard);
+  bool IsBeingRebuilt(ShardId shard) { return !pauses_[shard].expired(); }
 
   // The newest checkpoint such that the shard's root has nothing that was freed before it.
   Version SweptThrough(ShardId shard) const;
+  // What this node has written back to the shard since the collector last reset this.
+  std::int64_t& added_bytes(ShardId shard) { return added_bytes_[shard]; }
   // Those that the collector has last kept for recovery points.
   std::map<ShardId, std::vector<ShardRoot>>& point_roots() { return point_roots_; }
 
@@ -77,7 +83,6 @@ class RootWriter {
   // Without `write_back`, it only sweeps.
   Task<Status> TryToAdvance(ShardRoot base, ReadableViews views, WriteBack write_back);
   Task<Status> TryToMove(ShardRoot base, std::vector<PackRow> packs);
-  Task<Status> ProveRoom(const ShardRoot& base, std::int64_t bytes);
   Semaphore& TurnOf(ShardId shard) { return turns_.try_emplace(shard, 1).first->second; }
   Task<> DiscardAbandoned(ShardId shard);
   Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer,
@@ -95,6 +100,7 @@ class RootWriter {
   Semaphore proving_{1};
   std::map<ShardId, Semaphore> turns_;  // Of `Advance` and `Move`.
   ArchiveRoom room_{log_, archive_, pack_bytes_};
+  std::map<ShardId, std::int64_t> added_bytes_;
   std::map<ShardId, Version> swept_;  // The last views of each root that only swept.
   std::map<ShardId, std::vector<ShardRoot>> point_roots_;
   std::map<ShardId, Pause::weak_type> pauses_;

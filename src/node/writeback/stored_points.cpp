@@ -34,8 +34,11 @@ Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
   const Result<RecoveryPoints> listed = co_await RecoveryPoints::List(archive_);
   if (listed.code() == Code::kNotFound && needed.recoverable == Version{}) co_return needed;
   UPWELL_CO_TRY(listed);
-  needed.newest = listed->newest();
-  const auto is_outdated = [&](const Unlogged& point) { return point.until <= listed->newest(); };
+  // A point is deleted only for a later one, so one without a successor is just out of sight.
+  std::set<Version, std::greater<>> stored = listed->all();
+  if (!read_.empty() && read_.rbegin()->first > listed->newest()) stored.insert(read_.rbegin()->first);
+  needed.newest = *stored.begin();
+  const auto is_outdated = [&](const Unlogged& point) { return point.until <= needed.newest; };
   std::erase_if(unlogged_, is_outdated);
   for (const Unlogged& point : unlogged) {
     if (is_outdated(point)) continue;
@@ -43,9 +46,9 @@ Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
       of_points.push_back(point.roots[Raw(newest.shard)]);
     if (point.until != kLatest) needed.lightened_through = needed.recoverable;
   }
-  std::erase_if(read_, [&](const auto& point) { return !listed->all().contains(point.first); });
+  std::erase_if(read_, [&](const auto& point) { return !stored.contains(point.first); });
   Version newest_version{};
-  for (const Version taken_at : listed->all()) {
+  for (const Version taken_at : stored) {
     if (taken_at < needed.recoverable) continue;
     if (!read_.contains(taken_at)) {
       UPWELL_CO_LET(point, co_await ReadRecoveryPoint(archive_, taken_at));
@@ -53,7 +56,7 @@ Task<Result<StoredPoints::Needed>> StoredPoints::FindNeeded() {
     }
     const LogState& point = read_.at(taken_at);
     // One that has landed after a later name counts for nothing.
-    if (taken_at == listed->newest()) newest_version = point.version;
+    if (taken_at == needed.newest) newest_version = point.version;
     if (point.version < needed.recoverable || point.version > newest_version) continue;
     needed.points.push_back(taken_at);
     if (HasEndedMoments(point, checkpoint)) needed.lightened_through = needed.recoverable;

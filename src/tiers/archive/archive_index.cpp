@@ -2,13 +2,12 @@
 
 #include <absl/container/btree_map.h>
 
-#include "tiers/archive/pack_reader.h"
+#include "tiers/common/remove_each.h"
 
 namespace upwell {
 namespace {
 
 constexpr std::size_t kPreloadedPagesPerLevel = 16;
-constexpr std::size_t kRemovalsInFlight = 16;
 
 Result<std::vector<ArchivedImage>> Describe(ShardId shard,
                                             const Result<std::vector<ImageRow>>& rows) {
@@ -196,13 +195,6 @@ Task<Result<std::vector<std::string>>> ArchiveIndex::MissingWithoutTwins(ShardRo
   co_return missing;
 }
 
-Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Revisions revisions) {
-  UPWELL_CO_LET(packs, co_await ListPacks(pages_, shard, revisions));
-  std::vector<ImageName> images;
-  for (const ListedPack& pack : packs) std::ranges::copy(pack.images, std::back_inserter(images));
-  co_return images;
-}
-
 Task<Result<ArchiveIndex::Survey>> ArchiveIndex::FindGarbage(ShardRoot root, Version spare_before,
                                                              std::vector<ShardRoot> earlier,
                                                              Freeing freeing,
@@ -250,6 +242,10 @@ Task<Result<ArchiveIndex::Survey>> ArchiveIndex::FindGarbage(ShardRoot root, Ver
     if (need.is_pack) packs.insert(packs.end(), object);
   }
   SetPlan sets = PlanSets(root.shard, garbage, packs, is_held, parity_, freeing);
+  // Should only its parity return, the other packs of its update are what it takes to rebuild it.
+  for (const ObjectId& pack : sets.out_of_sight) {
+    if (!wanted.contains(pack)) holds.push_back(HoldOn(pack));
+  }
   if (met_rebuild) co_return Survey{{listed, met_rebuild, std::move(sets.work)}};
   std::set<ObjectId> of_points;
   std::erase_if(garbage, [&](const ObjectEntry& entry) {
@@ -294,7 +290,7 @@ Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version sp
     collected_bytes_ += garbage[i].size_bytes;
     co_return Status();
   };
-  UPWELL_CO_TRY(co_await ForEach(garbage.size(), kRemovalsInFlight, remove));
+  UPWELL_CO_TRY(co_await RemoveEach(garbage.size(), remove));
   co_return std::move(survey.collection);
 }
 

@@ -100,10 +100,6 @@ class ArchiveIndex {
   Task<Result<ParityWork>> PlanParity(ShardRoot root, std::vector<ShardRoot> earlier = {},
                                       Freeing freeing = Freeing::kWorthwhile);
 
-  // The images that were uploaded for those revisions, as far as their packs are
-  // there and sound. It needs no root, so it also finds what only a lost log named.
-  Task<Result<std::vector<ImageName>>> UploadedFor(ShardId shard, Revisions revisions);
-
   // Deletes the shard's objects that were uploaded for a revision before `root.revision` and that
   // `root` does not need. The log can never name those again. Spares those under a
   // hold: see `ShardRoot`, `HoldName` and `Doubt`. Also spares all that the `earlier` roots need,

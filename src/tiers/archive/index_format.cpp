@@ -68,7 +68,8 @@ std::string HoldName(ShardId shard, Revisions hold) {
 std::optional<Revisions> ParseHoldName(ShardId shard, const std::string& name) {
   const auto [first, stop] = NumbersIn(name);
   const Revisions hold{Version{first}, Version{stop}};
-  return HoldName(shard, hold) == name ? std::optional(hold) : std::nullopt;
+  const std::string plain = HoldName(shard, hold);
+  return name == plain || name == plain + ".copy" ? std::optional(hold) : std::nullopt;
 }
 
 std::string RebuildMarkName(ShardId shard, Version revision) {

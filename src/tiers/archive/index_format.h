@@ -41,6 +41,7 @@ inline Revisions HoldOn(ObjectId object) {
   return {object.revision, Version{Raw(object.revision) + 1}};
 }
 std::string HoldName(ShardId shard, Revisions hold);
+// It also takes the name of a second copy, which ends in ".copy".
 std::optional<Revisions> ParseHoldName(ShardId shard, const std::string& name);
 
 // An empty object that says that the root of this revision was rebuilt. A rebuild may take up packs

@@ -21,8 +21,7 @@ bool IsListingOf(ObjectId object, std::int64_t size_bytes, const PageRef& ref) {
 // Fails with `IsLoss` if the object is no pack, or if its listing is damaged.
 Task<Result<ListedPack>> ReadListing(PageStore& pages, ShardId shard, ObjectId object,
                                      std::int64_t size_bytes) {
-  UPWELL_CO_LET(end, co_await pages.archive().Get(ObjectName(shard, object), size_bytes - kEndBytes,
-                                                  kEndBytes));
+  UPWELL_CO_LET(end, co_await pages.Get(shard, object, size_bytes - kEndBytes, kEndBytes));
   const auto ref = SizeOf(end) == kEndBytes ? RecordAt<PageRef>(end.span()) : PageRef();
   if (!IsListingOf(object, size_bytes, ref))
     co_return Error(Code::kNotFound, "the object holds only index pages");
@@ -69,7 +68,8 @@ Located MatchBlocks(ListedPack pack, const Bytes& blocks) {
 }  // namespace
 
 Task<Result<std::vector<ListedPack>>> ListPacks(PageStore& pages, ShardId shard,
-                                                Revisions revisions) {
+                                                Revisions revisions,
+                                                std::vector<std::string>* unread) {
   UPWELL_CO_LET(entries, co_await pages.archive().List(ShardFolder(shard)));
   std::vector<ListedPack> packs;
   const auto read = [&](std::size_t i) -> Task<Status> {
@@ -77,6 +77,10 @@ Task<Result<std::vector<ListedPack>>> ListPacks(PageStore& pages, ShardId shard,
     const std::optional<ObjectId> object = ParseObjectName(shard, entry.name);
     if (!object || !revisions.Covers(*object) || entry.size_bytes < kEndBytes) co_return Status();
     Result<ListedPack> pack = co_await ReadListing(pages, shard, *object, entry.size_bytes);
+    if (!pack.ok() && !IsLoss(pack.code()) && unread != nullptr) {
+      unread->push_back(entry.name);
+      co_return Status();
+    }
     if (!pack.ok()) co_return IsLoss(pack.code()) ? Status() : pack.status();
     packs.push_back(*std::move(pack));
     co_return Status();
@@ -92,8 +96,7 @@ Task<Result<std::map<ImageName, LocatedImage>>> LocateImages(PageStore& pages, S
   Located located;
   const Status read = co_await ReadTwiceIfDamaged([&]() -> Task<Status> {
     Result<Bytes> blocks = Bytes();
-    if (size_bytes > 0)
-      blocks = co_await pages.archive().Get(ObjectName(shard, pack.id()), 0, size_bytes);
+    if (size_bytes > 0) blocks = co_await pages.Get(shard, pack.id(), 0, size_bytes);
     UPWELL_CO_TRY(blocks);
     auto match = [pack, bytes = *blocks] { return MatchBlocks(pack, bytes); };
     located = co_await Compute(pages.runtime(), size_bytes, std::move(match));

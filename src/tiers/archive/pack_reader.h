@@ -20,9 +20,11 @@ struct ListedPack {
   ObjectId id() const { return listing.place.object; }
 };
 
-// The shard's packs of those revisions, newest first, less those whose listing is lost.
+// The shard's packs of those revisions, newest first, less those whose listing is lost. An object
+// that cannot be read just now makes it fail, unless there is `unread` to name it in.
 Task<Result<std::vector<ListedPack>>> ListPacks(PageStore& pages, ShardId shard,
-                                                Revisions revisions);
+                                                Revisions revisions,
+                                                std::vector<std::string>* unread = nullptr);
 
 // Reads the whole pack, and gives the place of each image: zero for fill, and `kNowhere` for those
 // that damage may have hit.

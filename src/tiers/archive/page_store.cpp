@@ -111,7 +111,7 @@ Task<Result<Bytes>> PageStore::Fetch(ShardId shard, BlockPlace place, std::uint6
   const std::string name = ObjectName(shard, place.object);
   const Result<Bytes> page = co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
     const std::optional<Result<Bytes>> block =
-        co_await Within(Now() + kFetchTimeout, archive_.Get(name, place.offset, place.size_bytes));
+        co_await Within(Now() + kFetchTimeout, Get(shard, place.object, place.offset, place.size_bytes));
     if (!block) co_return Error(Code::kUnavailable, "the archive is not answering");
     UPWELL_CO_TRY(*block);
     UPWELL_CO_LET(decoded, co_await Decode(**block, seal, size_bytes));
@@ -122,6 +122,14 @@ Task<Result<Bytes>> PageStore::Fetch(ShardId shard, BlockPlace place, std::uint6
   co_return Error(IsLoss(page.code()) ? Code::kDataLoss : page.code(),
                   "cannot read the index page in archive object {}: {}", name,
                   page.status().message());
+}
+
+Task<Result<Bytes>> PageStore::Get(ShardId shard, ObjectId object, std::int64_t offset,
+                                   std::int64_t size_bytes) {
+  const std::string name = ObjectName(shard, object);
+  const Result<Bytes> bytes = co_await archive_.Get(name, offset, size_bytes);
+  if (bytes.ok() || !giving_up_.contains(shard)) co_return bytes;
+  co_return co_await TakeFailingForLost(archive_, name, bytes.status());
 }
 
 Task<Result<Bytes>> PageStore::FetchEither(ShardId shard, PageRef ref, std::int64_t size_bytes) {

@@ -1,6 +1,8 @@
 // Loads index pages from the archive, and keeps the recent ones in memory.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <cstdint>
 #include <list>
 #include <map>
@@ -43,6 +45,15 @@ class PageStore {
 
   // Reads both copies of a tree's page, whatever is cached, and gives whether both are sound.
   Task<Result<bool>> BothCopiesAreSound(ShardId shard, PageRef ref, std::int64_t record_bytes);
+
+  // As `Archive::Get`, for one of the shard's objects.
+  Task<Result<Bytes>> Get(ShardId shard, ObjectId object, std::int64_t offset,
+                          std::int64_t size_bytes);
+  // While what it gives is kept, the shard's objects that keep failing count as damaged. That is
+  // for a rebuild, which gives nothing up, and for the operator who is to decide on one.
+  [[nodiscard]] auto GiveUpOnFailing(ShardId shard) {
+    return absl::Cleanup([this, place = giving_up_.insert(shard)] { giving_up_.erase(place); });
+  }
 
   // Stores a pack, its parity, or an object of pages.
   Task<Status> Upload(std::string name, std::vector<Bytes> blocks);
@@ -98,6 +109,7 @@ class PageStore {
   std::map<BlockPlace, std::list<Cached>::iterator> cached_;
   std::map<BlockPlace, Loading> loading_;
   std::set<ShardId> shards_with_lost_pages_;
+  std::multiset<ShardId> giving_up_;
   Semaphore fetching_;
   Scope scope_;
 };

@@ -117,6 +117,8 @@ SetPlan PlanSets(ShardId shard, std::span<const ObjectEntry> listing,
       lacking.push_back({objects.at(pack.nonce)});
     } else if (plan.members.contains(pack.nonce)) {
       plan.work.missing.push_back(pack);
+    } else {
+      plan.out_of_sight.push_back(pack);
     }
   }
   std::vector<NewSet>& sets = plan.work.sets;

@@ -44,6 +44,7 @@ enum class Freeing : std::uint8_t { kWorthwhile, kAll };
 struct SetPlan {
   std::set<std::string> parity;     // What must stay.
   std::set<std::uint64_t> members;  // The nonces of those sets' packs, which must stay with it.
+  std::vector<ObjectId> out_of_sight;  // Needed packs that are neither listed nor in a listed set.
   ParityWork work;
   std::int64_t successor_bytes = 0;  // The most that it could take to replace one by a smaller set.
 };

@@ -4,6 +4,7 @@
 #include <type_traits>
 
 #include "base/task.h"
+#include "runtime/archive.h"
 #include "upwell/result.h"
 
 namespace upwell {
@@ -19,6 +20,14 @@ std::invoke_result_t<Read> ReadTwiceIfDamaged(Read read) {
   auto first = co_await read();
   if (first.code() != Code::kDataLoss) co_return first;
   co_return co_await read();
+}
+
+// A gateway reports an object that it has lost just as it does an outage. For those who can do
+// without the object, this turns the failure of one that keeps failing into kDataLoss.
+inline Task<Status> TakeFailingForLost(const Archive& archive, std::string name, Status failure) {
+  if (failure.code() != Code::kUnavailable) co_return failure;
+  co_await archive.AwaitVerdict(name);
+  co_return archive.KeepsFailing(name) ? Status(Code::kDataLoss, failure.message()) : failure;
 }
 
 }  // namespace upwell

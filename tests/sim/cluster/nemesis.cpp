@@ -79,6 +79,7 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
                                    {"mended archive damage", &Nemesis::DamageAndRestoreArchive}});
   }
   tasks_.Spawn(Run());
+  if (Dice own(~setup.seed); !mild() && own.Chance(0.2)) tasks_.Spawn(SickenObjects(own));
 }
 
 Task<> Nemesis::Run() {

@@ -101,6 +101,9 @@ class Nemesis {
   Task<std::map<std::string, std::string>> DamageObjects(bool for_good);
   void Damage(std::string name);
 
+  // In nemesis_objects.cpp.
+  Task<> SickenObjects(Dice dice);
+
   Testbed& testbed_;
   Cluster& cluster_;
   Workload& workload_;

@@ -39,6 +39,7 @@ struct Setup {
   Duration fault_time{};
   Duration longest_fault = 8s;
   ClusterSettings cluster;
+  std::uint64_t seed = 0;  // For faults that have dice of their own.
 };
 
 Setup ChooseSetup(Dice& dice);

@@ -102,7 +102,8 @@ void Play(Testbed& testbed, const Setup& setup) {
 
 RunReport Simulate(std::uint64_t seed) {
   World world(seed);
-  const Setup setup = ChooseSetup(world.dice());
+  Setup setup = ChooseSetup(world.dice());
+  setup.seed = seed;
   Testbed testbed(world, setup.cluster);
   const StateLoader loader(testbed.cluster.log, testbed.witness);
   Furnish(testbed, setup);

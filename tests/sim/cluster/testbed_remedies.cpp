@@ -56,6 +56,8 @@ Task<> Testbed::ActOnLosses(LossAction action) {
     Result<std::vector<Loss>> found = co_await FindLosses(client, action);
     if (found.ok()) {
       losses_ = *std::move(found);
+      // They excuse no failed read of the present or of a snapshot.
+      std::erase_if(losses_, [](const Loss& loss) { return loss.cause == Loss::Cause::kInHistory; });
       co_return;
     }
     last_news_ = found.status().message();

@@ -58,7 +58,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     ++billed_calls;
     if (read_only || (unwritable && name.starts_with(*unwritable))) return ReadOnly();
     const Bytes object = Bytes::Join(parts);
-    if (full || (full_for_parity && name.ends_with(".parity")) ||
+    if (full || IsOverQuota() || (full_for_parity && name.ends_with(".parity")) ||
         Room().value_or(INT64_MAX) < std::ssize(object))
       return Error(Code::kNoSpace, "the simulated archive is full");
     // An object of checksums may gain more, but none of them may ever differ.
@@ -130,7 +130,8 @@ Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
 }
 
 Task<Status> SimArchive::Remove(std::string name) {
-  return Call([this, name]() -> Status {
+  while (hung_removals.contains(name)) co_await Sleep(100ms);
+  co_return co_await Call([this, name]() -> Status {
     if (name.find(kProbeMark) != name.npos && !keeps_probes) {
       shown().erase(name);
       return {};
@@ -149,13 +150,15 @@ Task<Status> SimArchive::Copy(std::string from, std::string to) {
     const bool probe = to.find(kProbeMark) != to.npos;
     if (!probe && (read_only || (unwritable && to.starts_with(*unwritable)))) return ReadOnly();
     if (probe && refuses_probes) return ReadOnly();
-    if (!probe && full) return Error(Code::kNoSpace, "the simulated archive is full");
+    if ((!probe && full) || IsOverQuota()) return Error(Code::kNoSpace, "the simulated archive is full");
     auto& place = shown();
-    if (!place.contains(from)) return Error(Code::kNotFound, "the archive has no {}", from);
+    if (!place.contains(from) || unseen.contains(from) || hollow.contains(from)) return Error(Code::kNotFound, "the archive has no {}", from);
+    if (failing.contains(from)) return Error(Code::kUnavailable, "error 500 for {}", from);
     place[to] = place[from];
     if (!probe) ++puts;
     return {};
   };
+  while (hung.contains(from)) co_await Sleep(100ms);
   UPWELL_CO_TRY(co_await Call(copy));
   // A swap cuts connections, so a request is then often sent again.
   if (!stand_in || !dice().Chance(0.3)) co_return Status();

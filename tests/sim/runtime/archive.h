@@ -26,6 +26,7 @@ class SimArchive final : public Archive, public Service {
   }
   Task<std::optional<std::int64_t>> FreeBytes() override {
     if (stand_in && capacity_bytes) co_return 0;  // Such as a mount point on a full disk.
+    if (is_bucket) co_return std::nullopt;
     co_return is_quota ? std::optional(INT64_MAX / 8) : Room();
   }
   std::int64_t used_bytes() const;
@@ -56,6 +57,7 @@ class SimArchive final : public Archive, public Service {
   std::set<std::string> hollow;  // They are listed, but reads miss them until they are put again.
   std::set<std::string> unseen;  // Listings and reads miss these objects while they are named here.
   std::set<std::string> hung;    // Reads of these objects wait while they are listed here.
+  std::set<std::string> hung_removals;  // So do the deletions of these.
   std::set<std::string> hung_hosts;  // So do all calls from these hosts.
   std::uint64_t identity = 0;
   bool has_gateways = false;  // Each host then knows it by another identity.
@@ -71,6 +73,8 @@ class SimArchive final : public Archive, public Service {
   bool full_for_parity = false;  // As if another program took the room at just that instant.
   std::optional<std::int64_t> capacity_bytes;
   bool is_quota = false;  // Nobody can then see how much of that is left.
+  // It does not tell its free room, and refuses even empty objects while it is over its capacity.
+  bool is_bucket = false;
   bool read_only = false;
   std::optional<std::string> unwritable;  // A folder that takes no objects.
   double garble_chance = 0;               // That one `Get` gives a flipped bit.
@@ -94,6 +98,7 @@ class SimArchive final : public Archive, public Service {
     co_return co_await Service::Call(std::move(request));
   }
   std::optional<std::int64_t> Room() const;
+  bool IsOverQuota() const { return is_bucket && used_bytes() > capacity_bytes.value_or(INT64_MAX); }
   bool Strays(const std::string& name) const {
     return stand_in && stand_in_folder && name.starts_with(*stand_in_folder);
   }

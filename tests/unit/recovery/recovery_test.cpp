@@ -159,6 +159,43 @@ TEST_F(RecoveryTest, EitherCopyOfAPointWillDoAndMendsTheOther) {
   }
 }
 
+TEST_F(RecoveryTest, NamesAnUndoneObjectThatCannotBeReadAndListsTheRest) {
+  const auto before = archive_.objects;
+  Upload({{}, Version{101}}, Chunk(1, 0), Version{110});
+  for (const auto& [name, bytes] : archive_.objects) {
+    if (!before.contains(name)) archive_.failing.insert(name);
+  }
+  Upload({{}, Version{101}}, Chunk(2, 0), Version{111});
+  ASSERT_TRUE(Recover(log_).ok());
+  const Result<std::vector<LostWrites>> losses = Losses();
+  ASSERT_EQ(losses.status().message(), "");
+  EXPECT_EQ(losses->front().chunk_count, 1U);
+  EXPECT_THAT(ToString(*losses), HasSubstr("perhaps more in " + *archive_.failing.begin()));
+}
+
+TEST_F(RecoveryTest, HoldsUndoneWritesWhileEitherCopyOfTheHoldIsInSight) {
+  Upload({{}, Version{101}}, Chunk(1, 0), Version{110});
+  ASSERT_TRUE(Recover(log_).ok());
+  const auto recovered = archive_.objects;
+  const ShardRoot root{{}, Version{Raw(FirstVersionOfEra(1)) + 1}, point_.shards[0].root};
+  for (const auto& [name, bytes] : recovered) {
+    archive_.unseen = {name};
+    if (ParseHoldName({}, name)) ASSERT_TRUE(world_.Run(index_.CollectGarbage(root)).ok());
+  }
+  EXPECT_EQ(archive_.objects, recovered);
+}
+
+TEST_F(RecoveryTest, OfABackupDoesNotListTheWritesOfAnEarlierEra) {
+  Stage({{.key = {{0, kDecidedWrite}, 0, Chunk(0, 0)},
+          .staged_at = Version{60},
+          .cells = Bytes::Copy("x")}});
+  ASSERT_TRUE(Recover(log_).ok());
+  archive_.objects.erase(RecoveryPointName(Version{102}));
+  sim::SimLogStore second(world_);
+  ASSERT_TRUE(Recover(second).ok());
+  EXPECT_THAT(ToString(*Losses()), HasSubstr("Neither"));
+}
+
 TEST_F(RecoveryTest, SaysWhichShardTheArchiveHasLost) {
   std::erase_if(archive_.objects,
                 [](const auto& object) { return object.first.starts_with("shards/"); });
