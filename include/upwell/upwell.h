@@ -41,6 +41,16 @@ struct ConnectOptions {
   std::optional<std::string> token;
 };
 
+// What a connection has learned of its cluster, for another process to go on from. No secret.
+struct KnownCluster {
+  std::uint64_t id = 0;
+  std::uint64_t life = 0;
+  std::uint32_t era = 0;
+  std::uint64_t position = 0;  // In the log.
+  // The addresses of a few that are unlikely to fail together.
+  std::vector<std::string> nodes = {};
+};
+
 // Keeps arrays readable as they were at one version. One without a name ends with the last handle
 // in the process that took it.
 class Snapshot {
@@ -156,6 +166,11 @@ class Cluster {
  public:
   // `addresses` is "host:port[,host:port...]". Any one node that answers is enough.
   static Result<Cluster> Connect(const std::string& addresses, ConnectOptions options = {});
+  // Asks no node.
+  KnownCluster Known() const;
+  // Fails with kUnavailable where the connection that knew `earlier` would be refused: this is
+  // another cluster, or it has been restored to an earlier time.
+  Status CheckIsStill(const KnownCluster& earlier) const;
 
   // These give the very one that they made, whatever has its name by then. For a group, that is its
   // `Listing::reference`.

@@ -44,6 +44,13 @@ void BindCluster(nb::module_& module) {
       .def_prop_ro("info", &Snapshot::info, nb::rv_policy::copy)
       .def("release", Blocking(&Snapshot::Release));
 
+  nb::class_<KnownCluster>(module, "KnownCluster")
+      .def_ro("id", &KnownCluster::id)
+      .def_ro("life", &KnownCluster::life)
+      .def_ro("era", &KnownCluster::era)
+      .def_ro("position", &KnownCluster::position)
+      .def_ro("nodes", &KnownCluster::nodes);
+
   const auto open_by_name =
       nb::overload_cast<const std::string&, const Snapshot*>(&Cluster::OpenArray, nb::const_);
   const auto open_by_id =
@@ -53,6 +60,13 @@ void BindCluster(nb::module_& module) {
   nb::class_<Cluster>(module, "Cluster")
       .def_static("connect", Connect, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
                   nb::arg().none())
+      .def("known", &Cluster::Known)
+      .def("check_is_still",
+           [](const Cluster& cluster, std::uint64_t id, std::uint64_t life, std::uint32_t era,
+              std::uint64_t position) {
+             const KnownCluster earlier{.id = id, .life = life, .era = era, .position = position};
+             Block([&] { return cluster.CheckIsStill(earlier); });
+           })
       .def("create_array", Blocking(&Cluster::CreateArray))
       .def("create_group", Blocking(&Cluster::CreateGroup))
       .def("open_array", Blocking(open_by_name), nb::arg(), nb::arg().none())

@@ -5,16 +5,26 @@ import functools
 import os
 import uuid
 import weakref
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields, replace
 from datetime import timedelta
 from typing import Any, ClassVar, NamedTuple
 
 from upwell import _native, _persisting
-from upwell._viewer import Viewer
-from upwell.errors import NotFound, PermissionDenied
+from upwell._viewer import Viewer, viewer_for
+from upwell.errors import NotFound, PermissionDenied, Unavailable
 
 # Unpickled handles share what they opened, so that a worker does not connect for every task.
 MAX_SHARED_SESSIONS = 32
+
+
+class _Known(NamedTuple):
+    """What a connection has learned of its cluster."""
+
+    id: int
+    life: int
+    era: int
+    position: int
+    nodes: tuple[str, ...]
 
 
 @dataclass(frozen=True)
@@ -29,14 +39,26 @@ class Endpoint:
     # Tells this connection from an earlier one, to a cluster that had the same address.
     token: str = field(default_factory=lambda: uuid.uuid4().hex)
     viewer: Viewer | None = None  # If the address is an archive's.
+    known: _Known | None = field(default=None, compare=False)
 
     def connect(self, secret: str | None = None) -> _native.Cluster:
         """`secret` is a token to show in place of the directory's."""
         _persisting.watch_for_dask()
-        timeout = timedelta(seconds=self.timeout_s)
-        nodes, credentials = self.address, self.credentials
         if self.viewer:
-            nodes, credentials, secret = self.viewer.nodes, os.devnull, self.viewer.token
+            return self._connect(self.viewer.nodes, os.devnull, self.viewer.token)
+        try:
+            return self._connect(self.address, self.credentials, secret)
+        except Unavailable:
+            if self.known is None or set(self.known.nodes) <= set(self.address.split(",")):
+                raise
+            nodes = ",".join([self.address, *self.known.nodes])
+            client = self._connect(nodes, self.credentials, secret)
+            if client.known().id != self.known.id:
+                raise
+            return client
+
+    def _connect(self, nodes: str, credentials: str, secret: str | None) -> _native.Cluster:
+        timeout = timedelta(seconds=self.timeout_s)
         return _native.Cluster.connect(
             nodes, timeout, credentials, self.priority, self.read_ahead, secret
         )
@@ -136,10 +158,22 @@ class Session:
             _held.pop((self.endpoint, _Identity.of(self.snapshot)), None)
             self.snapshot.release()
 
+    def known_endpoint(self) -> Endpoint:
+        """For further connections, which then do not depend on the nodes that were named."""
+        if self.endpoint.viewer:  # Its address says all.
+            return self.endpoint
+        now = self.client.known()
+        known = _Known(now.id, now.life, now.era, now.position, tuple(now.nodes))
+        return replace(self.endpoint, known=known)
+
+    @property
+    def may_be_cached(self) -> bool:
+        """A cache would keep a snapshot without a name from ending."""
+        return self.snapshot is None or self.snapshot.info.lasting
+
     def __reduce__(self) -> tuple[Any, ...]:
         snapshot = None if self.snapshot is None else _Identity.of(self.snapshot)
-        is_passing = snapshot is not None and not snapshot.lasting
-        return _share if is_passing else _resume, (self.endpoint, self.read_only, snapshot)
+        return _unpickle, (replace(self.known_endpoint(), viewer=None), self.read_only, snapshot)
 
 
 @functools.lru_cache(MAX_SHARED_SESSIONS)
@@ -155,3 +189,50 @@ def _share(endpoint: Endpoint, read_only: bool, wanted: _Identity) -> Session:
     if (snapshot := _held.get((endpoint, wanted))) is None:
         snapshot = _held[endpoint, wanted] = live._again(wanted)
     return replace(live, snapshot=snapshot)
+
+
+def _reach(endpoint: Endpoint, read_only: bool, snapshot: _Identity | None) -> Session:
+    endpoint = replace(endpoint, viewer=viewer_for(endpoint.address))
+    if snapshot is None or snapshot.lasting:
+        session = _resume(endpoint, read_only, snapshot)
+    else:
+        session = _share(endpoint, read_only, snapshot)
+    if known := endpoint.known:
+        session.client.check_is_still(known.id, known.life, known.era, known.position)
+    return session
+
+
+class Unreached(Session):
+    """A copy that could not be connected when it was unpickled. Each use tries again, and either
+    raises or makes an ordinary session of it."""
+
+    _pickled: tuple[Any, ...]
+    _FIELDS = frozenset(one.name for one in fields(Session))
+
+    def __init__(self, *pickled: Any) -> None:
+        object.__setattr__(self, "_pickled", pickled)
+
+    def __getattribute__(self, key: str) -> Any:
+        if key in Unreached._FIELDS:
+            vars(self).update(vars(_reach(*self._pickled)))
+            object.__setattr__(self, "__class__", Session)
+        return object.__getattribute__(self, key)
+
+    @property
+    def may_be_cached(self) -> bool:
+        return False
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickle, self._pickled
+
+    def __repr__(self) -> str:
+        return "<a session that is not connected>"
+
+
+def _unpickle(*pickled: Any) -> Session:
+    """A dask worker that fails to unpickle a task drops its scheduler, and the job hangs."""
+    _persisting.watch_for_dask()
+    try:
+        return _reach(*pickled)
+    except Exception:
+        return Unreached(*pickled)

@@ -122,7 +122,7 @@ def _serve(options: argparse.Namespace) -> int:
     for name in options.public:
         if not exists(session, name):
             print(f"upwell serve: there is no {name!r} yet to make public", file=sys.stderr)
-    settings = server.Settings(session.endpoint, tuple(options.public), tuple(options.cors))
+    settings = server.Settings(session.known_endpoint(), tuple(options.public), tuple(options.cors))
     fork = multiprocessing.get_context("fork")
     workers = [
         fork.Process(target=server.run, args=(settings, listener, tls), daemon=True)
