@@ -90,7 +90,8 @@ def test_a_computation_takes_no_blocks_from_one_that_runs(field, client, opening
 @pytest.mark.parametrize("optimize", [False, True])
 def test_a_shuffle_takes_blocks_from_elsewhere_too(field, client, optimize):
     joined = da.concatenate([da.zeros((8, 2), chunks=2) + 2, da.from_array(field, chunks=2)])
-    series = client.compute(joined.rechunk((16, 1), method="p2p"), optimize_graph=optimize)
+    with dask.config.set({"array.chunk-size": 32}):  # Or dask would merge the blocks first.
+        series = client.compute(joined.rechunk((16, 1), method="p2p"), optimize_graph=optimize)
     assert series.result()[:, 1].tolist() == [2] * 8 + [1] * 8
 
 
