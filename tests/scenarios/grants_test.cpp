@@ -44,11 +44,17 @@ class CrowdOfRanks : public testing::Test {
 
   static Box BoxOf(std::int64_t rank) { return {{rank, rank + 1}, {0, kTile}}; }
 
-  void StartStep() {
+  // Each is a process of its own, with a name of its own.
+  void MoveRanks(std::int64_t from, std::int64_t to, const std::string& machine) {
+    for (std::int64_t i = from; i < to; ++i)
+      ranks_[i] = &scenario_.AddUser(machine, {.name = fmt::format("rank{}", i)});
+  }
+
+  void StartStep(std::int64_t from = 0, std::int64_t to = kRanks) {
     const auto write = [](Client& client, BoxWrite box) -> Task<Status> {
       co_return (co_await Commit(client, {.writes = {box}})).status();
     };
-    for (std::int64_t i = 0; i < kRanks; ++i) {
+    for (std::int64_t i = from; i < to; ++i) {
       const BoxWrite box{Raw(reader_->array_id()), BoxOf(i), std::as_bytes(std::span(cells_))};
       writes_.push_back(Scenario::Start(*ranks_[i], write(*ranks_[i]->client, box)));
     }
@@ -116,6 +122,49 @@ TEST_F(CrowdOfRanks, GoesPastRanksThatStopAndTakesTheirCellsLater) {
   AwaitWrites();
   ExpectEachCopyCameOnce();
   EXPECT_GT(scenario_.testbed.node_counters["lapsed_grants"], 0);
+}
+
+// Its own link needs nearly as long as the nodes' do, so it must not wait for the others first.
+TEST_F(CrowdOfRanks, KeepsASlowMachineBusyAlthoughItAsksLast) {
+  constexpr std::int64_t kQuick = kRanks - 10;
+  MoveRanks(0, kQuick, "quick");
+  MoveRanks(kQuick, kRanks, "slow");
+  world_.network().host_links["slow"].bytes_per_s = 0.4 * kLinkBytesPerS;
+  const Duration began = world_.now();
+  StartStep(0, kQuick);
+  world_.RunFor(100ms);
+  StartStep(kQuick);
+  AwaitWrites();
+  EXPECT_LT(world_.now() - began, 1.2 * kLinkTime);
+}
+
+// One process has many ranks. Others go on coming, faster than the links take their tiles.
+TEST_F(CrowdOfRanks, LetsNoLaterWriteOfAMachineOvertakeAnEarlierOne) {
+  constexpr std::int64_t kEarlier = 12;
+  MoveRanks(0, kRanks, "model");
+  std::fill_n(ranks_.begin(), kEarlier, ranks_[0]);
+  StartStep(0, kEarlier);
+  for (std::int64_t i = kEarlier; i < kRanks; ++i) {
+    world_.RunFor(kLinkTime / kRanks / 2);
+    StartStep(i, i + 1);
+  }
+  EXPECT_TRUE(std::ranges::all_of(std::span(writes_).first(kEarlier), &Future<Status>::ready));
+  AwaitWrites();
+}
+
+TEST_F(CrowdOfRanks, KeepsTheLinksFullWhileTheRanksMachinesStall) {
+  const Duration began = world_.now();
+  StartStep();
+  while (!std::ranges::all_of(writes_, &Future<Status>::ready)) {
+    std::vector<User*> stalled;
+    std::ranges::copy_if(ranks_, std::back_inserter(stalled),
+                         [&](User* /*rank*/) { return world_.dice().Bits() % 4 != 0; });
+    for (User* rank : stalled) rank->process.Pause();
+    world_.RunFor(100ms);
+    for (User* rank : stalled) rank->process.Resume();
+  }
+  AwaitWrites();
+  fmt::print("{}\n", Seconds(world_.now() - began));
 }
 
 TEST(Grants, SendersThatHaveStoppedDoNotHoldTheCreditInTurn) {

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kReportPeriod = 400ms;
 // The first answer comes soon, to show that the node is within reach.
 constexpr Duration kFirstGrantWait = 250ms;
+// A long queue is one of thousands of ranks, whose questions would cost as much as their cells.
+constexpr int kGrantWaitGrowth = 8;
 constexpr int kGrantAnswersPerTimeout = 4;
 
 }  // namespace
@@ -29,8 +31,8 @@ Task<Status> AwaitGrant(Client& client, const ClusterMap::Node& node,
   pb::GrantRequest request;
   request.set_message(NameOfMessage(message));
   request.set_bytes(bytes);
-  for (Duration wait = kFirstGrantWait;; wait = kLongestGrantWait) {
-    wait = std::min(wait, client.options().timeout / kGrantAnswersPerTimeout);
+  for (Duration wait = kFirstGrantWait;; wait *= kGrantWaitGrowth) {
+    wait = std::min({wait, kLongestGrantWait, client.options().timeout / kGrantAnswersPerTimeout});
     request.set_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
     Scope reporting;
     reporting.Spawn(ReportSilence(client, node, wait));

@@ -32,7 +32,7 @@ class StageService {
         pieces_(pieces),
         peers_(peers),
         room_(room),
-        grants_(counters),
+        grants_(counters, memory.share_bytes(MemoryUse::kInbound)),
         combiner_(log, options, runtime, counters, forwarder) {}
 
   Grants& grants() { return grants_; }
