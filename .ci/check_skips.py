@@ -28,6 +28,8 @@ def excuses(stage: str) -> list[str]:
         words.append("root")
     if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode != 0:
         words.append("namespaces")
+    if subprocess.run(["unshare", "-m", "/sbin/losetup", "--find"], capture_output=True).returncode:
+        words.append("loop device")
     return words
 
 

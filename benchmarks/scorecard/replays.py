@@ -27,7 +27,7 @@ def write_workload(trial: Trial, name: str, size: Size, ratio: float = 1.2) -> P
 def checked(output: str) -> Json:
     """The figures on a driver's last line. Failed calls are a figure, but wrong cells are not."""
     run: Json = json.loads(output.splitlines()[-1])
-    if not run["failed_ops"] and (run["wrong_reads"] or run.get("lost_cells")):
+    if run["wrong_reads"] or run.get("lost_cells"):
         raise AssertionError(f"cells were wrong or lost: {run}")
     return run
 

@@ -16,6 +16,6 @@ every connection would slow programs that never use it.
 
 **Cost.** A process that has connected searches each graph that it submits or persists, also those without cells. It skips what cannot hold an object, and looks at what tasks share only once.
 
-**What remains.** A task that connects by itself holds no handle, and is as pure as its author has declared it.
+**What remains.** [A handle that a task makes](dask-cannot-see-a-handle-that-a-task-makes.md) is not seen.
 
 **Test.** `test_cells_are_fresh_though_dask_never_asks_for_their_token`, `test_a_call_is_not_taken_for_an_earlier_one` and the last three `OPENINGS` in `tests/python/test_neighbours.py`.

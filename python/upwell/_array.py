@@ -24,11 +24,11 @@ from upwell._fills import fill_of
 from upwell._history import keep_history
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
 from upwell._layouts import Layout, layout_chunks
-from upwell._session import Session
+from upwell._session import Session, Unreached
 from upwell._spec import Chunks, dims_of, extents, shape_of
 from upwell._stats import ReaderStats
 from upwell._steps import checked_step, kept_runs, steps_to_drop, wait_limit
-from upwell.errors import Dropped, NotFound
+from upwell.errors import Dropped, Error, NotFound
 
 # Copies of one pickled handle are one reader in each process, so the prefetcher sees their sweep.
 MAX_SHARED_HANDLES = 1024
@@ -420,10 +420,16 @@ def _reopen_while_held(session: Session, name: str, array: int, token: str) -> A
     return handle
 
 
-class _Gone(Array):
-    """Fails when it is used. A dask worker that fails to unpickle a task shuts down instead."""
+def _open_again(session: Session, name: str, array: int, token: str) -> Array:
+    return (_reopen if session.may_be_cached else _reopen_while_held)(session, name, array, token)
 
-    _FACTS = (
+
+class _Unopened(Array):
+    """A copy that could not be opened when it was unpickled. Each use tries again, and either
+    raises or makes an ordinary handle of it."""
+
+    _NEEDS_OPENING = (
+        "_native",
         "dtype",
         "dims",
         "ndim",
@@ -435,23 +441,27 @@ class _Gone(Array):
         "keep_bits",
     )
 
-    def __init__(self, why: str, session: Session, name: str, array: int, token: str) -> None:
-        self._why, self._session, self._token = why, session, token
+    def __init__(self, session: Session, name: str, array: int, token: str) -> None:
+        self._session, self._token = session, token
         self._pickled = session, name, array, token
 
     def __getattr__(self, key: str) -> Any:
-        raise NotFound(self._why) if key in ("_native", *self._FACTS) else AttributeError(key)
+        if key not in _Unopened._NEEDS_OPENING:
+            raise AttributeError(key)
+        vars(self).update(vars(_open_again(*self._pickled)))
+        object.__setattr__(self, "__class__", Array)
+        return getattr(self, key)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _unpickle, self._pickled
 
     def __repr__(self) -> str:
-        return f"<upwell.Array: {self._why}>"
+        return f"<upwell.Array {self._pickled[1]!r}, which could not be opened>"
 
 
 def _unpickle(session: Session, name: str, array: int, token: str) -> Array:
-    lasts = session.snapshot is None or session.snapshot.info.lasting
-    try:
-        return (_reopen if lasts else _reopen_while_held)(session, name, array, token)
-    except NotFound as error:
-        return _Gone(str(error), session, name, array, token)
+    """Like a session's, it never raises."""
+    if not isinstance(session, Unreached):
+        with contextlib.suppress(Error):
+            return _open_again(session, name, array, token)
+    return _Unopened(session, name, array, token)

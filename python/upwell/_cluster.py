@@ -15,7 +15,7 @@ from upwell._history import SnapshotOrigin, origin_of
 from upwell._session import Endpoint, Session
 from upwell._steps import wait_limit
 from upwell._transaction import Part, holding_parts
-from upwell._viewer import ADDRESS_PREFIX, Moment, open_viewer, viewer_at
+from upwell._viewer import Moment, open_viewer, viewer_for
 from upwell.errors import NotFound
 
 URL_SCHEME = "upwell://"
@@ -142,7 +142,7 @@ def connect(
         raise ValueError(f"the timeout must be a positive number of seconds, not {timeout}")
     directory = os.path.abspath(os.path.expanduser(credentials)) if credentials else ""
     address = address.removeprefix(URL_SCHEME).rstrip("/")
-    viewer = viewer_at(address) if address.startswith(ADDRESS_PREFIX) and "@" in address else None
+    viewer = viewer_for(address)
     endpoint = Endpoint(address, timeout, directory, priority, str(read_ahead), viewer=viewer)
     return Cluster(Session(endpoint, endpoint.connect(), read_only or viewer is not None))
 

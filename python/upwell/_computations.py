@@ -14,11 +14,11 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from dask._task_spec import Alias, Task, convert_legacy_graph, cull
-from distributed import Client
+from distributed import Client, futures_of
 from distributed.shuffle._core import P2PBarrierTask
 
-from upwell._dask_graphs import PERSISTED_PREFIX, HandleSearch, holds_handle
-from upwell._persisting import renamed
+from upwell._dask_graphs import PERSISTED_PREFIX, SCATTERED, HandleSearch, holds_handle
+from upwell._persisting import persist_apart
 
 
 def _salted(key: Any, salt: str) -> Any:
@@ -40,14 +40,16 @@ def _senders(graph: dict[Any, Any], barrier: Any) -> Iterator[Any]:
             yield key
 
 
-def _users_of_handles(graph: dict[Any, Any]) -> set[Any]:
+def _users_of_handles(graph: dict[Any, Any], scattered: set[Any]) -> set[Any]:
     """The tasks that hold one, all that depend on those, and all of each shuffle among them."""
     dependents, found, search = defaultdict(list), set(), HandleSearch()
     for key, node in graph.items():
         for needed in node.dependencies:
             dependents[needed].append(key)
-    for first in sorted(graph, key=lambda key: len(graph[key].dependencies)):
-        unseen = [first] if first not in found and search.holds(graph[first]) else []
+    takers = {key for future in scattered for key in dependents[future]} - scattered
+    for first in sorted(graph.keys() - scattered, key=lambda key: len(graph[key].dependencies)):
+        is_new = first not in found and (first in takers or search.holds(graph[first]))
+        unseen = [first] if is_new else []
         while unseen:
             if (key := unseen.pop()) not in found:
                 found.add(key)
@@ -78,6 +80,7 @@ class _Apart:
     expr: Any
     outputs: dict[Any, Any]  # With the keys under which the client awaits them.
     salt: str
+    scattered: set[Any]  # The keys of futures that hold a handle.
 
     @functools.cached_property
     def _graph(self) -> dict[Any, Any]:
@@ -85,7 +88,7 @@ class _Apart:
 
     @functools.cached_property
     def _names(self) -> dict[Any, Any]:
-        found = _users_of_handles(self._graph)
+        found = _users_of_handles(self._graph, self.scattered)
         return {key: self.outputs.get(key) or _salted(key, self.salt) for key in found}
 
     def __dask_graph__(self) -> dict[Any, Any]:
@@ -118,7 +121,8 @@ def _keeping_apart(usual: Callable[..., Any]) -> Any:
         # What is persisted stays in graphs, and `_persisting` has given it the names that it needs.
         persists = any(map(_is_persisted, keys))
         names = {key: key if persists else _salted(key, salt) for key in keys}
-        futures = usual(client, _Apart(expr, names, salt), [*names.values()], *args, **options)
+        apart = _Apart(expr, names, salt, {key for key in [*SCATTERED] if key in client.futures})
+        futures = usual(client, apart, [*names.values()], *args, **options)
         return {key: futures[new] for key, new in names.items()}
 
     return submit
@@ -127,11 +131,24 @@ def _keeping_apart(usual: Callable[..., Any]) -> Any:
 def _renaming(usual: Callable[..., Any]) -> Any:
     @functools.wraps(usual)
     def persist(client: Client, collections: Any, *args: Any, **options: Any) -> Any:
-        if isinstance(collections, tuple | list | set | frozenset):
-            return usual(client, [*map(renamed, collections)], *args, **options)
-        return usual(client, renamed(collections), *args, **options)
+        several = isinstance(collections, tuple | list | set | frozenset)
+        originals = collections if several else [collections]
+        kept = persist_apart(lambda lazy: usual(client, lazy, *args, **options), originals)
+        return kept if several else kept[0]
 
     return persist
+
+
+def _noting_handles(usual: Callable[..., Any]) -> Any:
+    @functools.wraps(usual)
+    async def scatter(client: Client, data: Any, *args: Any, **options: Any) -> Any:
+        has_handle = holds_handle(data)  # Before an iterator is used up.
+        futures = await usual(client, data, *args, **options)
+        if has_handle:
+            SCATTERED.update(future.key for future in futures_of(futures))
+        return futures
+
+    return scatter
 
 
 def _impure(usual: Callable[..., Any]) -> Any:
@@ -148,6 +165,7 @@ def _impure(usual: Callable[..., Any]) -> Any:
 
 for _name, _wrap in {
     "_graph_to_futures": _keeping_apart,
+    "_scatter": _noting_handles,
     "persist": _renaming,
     "submit": _impure,
     "map": _impure,

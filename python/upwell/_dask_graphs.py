@@ -9,6 +9,8 @@ from typing import Any
 
 # Begins the names of a persisted copy, which no other has.
 PERSISTED_PREFIX = "persisted-"
+# The keys under which this process has sent handles to dask's workers.
+SCATTERED: set[Any] = set()
 _IN_EVERY_HANDLE = "upwell._session"
 # Their objects lead to the whole process, and do not take it along to a worker.
 _WIDE_PACKAGES = {"asyncio", "distributed", "logging", "threading"}
@@ -35,9 +37,20 @@ def _contents(part: Any) -> list[Any]:
         if package in _LIBRARIES or package in sys.stdlib_module_names:
             return held
         return [*held, *map(part.__globals__.get, _names_in(part.__code__))]
-    if issubclass(kind, type | ModuleType | FrameType):
+    if issubclass(kind, type):
+        # A class that a worker cannot import is sent to it whole.
+        is_sent = part.__module__ == "__main__" or "<locals>" in part.__qualname__
+        return [*vars(part).values(), *part.__bases__] if is_sent else []
+    if issubclass(kind, ModuleType | FrameType):
         return []
     return [] if _package(kind.__module__) in _WIDE_PACKAGES else gc.get_referents(part)
+
+
+def _stands_for_handle(part: Any) -> bool:
+    kind = type(part)
+    if kind.__module__ == "distributed.client" and kind.__name__ == "Future":
+        return part.key in SCATTERED
+    return kind.__module__ == _IN_EVERY_HANDLE
 
 
 class HandleSearch:
@@ -52,7 +65,7 @@ class HandleSearch:
         unseen, seen, holders = deque([lazy]), {id(lazy): lazy}, dict[int, Any]()
         while unseen:
             part = unseen.popleft()
-            if id(part) in self._with or type(part).__module__ == _IN_EVERY_HANDLE:
+            if id(part) in self._with or _stands_for_handle(part):
                 while (part := holders.get(id(part))) is not None:
                     self._with[id(part)] = part
                 return True

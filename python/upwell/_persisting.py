@@ -8,8 +8,9 @@ import contextlib
 import functools
 import importlib.util
 import inspect
+import sys
 import uuid
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from types import FunctionType
 from typing import Any
 
@@ -24,11 +25,20 @@ def _reads_cells(layers: Mapping[Any, Any]) -> bool:
     return any(str(name).startswith(NAME_PREFIX) for name in layers) or holds_handle(layers)
 
 
-def _same(block: Any) -> Any:
+def _same(block: Any, *_: Any) -> Any:
     return block
 
 
-def renamed(collection: Any) -> Any:
+def _new_name() -> str:
+    return f"{PERSISTED_PREFIX}{uuid.uuid4().hex}"
+
+
+def _is_a(collection: Any, module: str, kind: str) -> bool:
+    """Imports nothing, since dataframes need packages that may be missing."""
+    return isinstance(collection, getattr(sys.modules.get(module), kind, ()))
+
+
+def _renamed(collection: Any) -> Any:
     """The same results under new names, if they come from a cluster."""
     from dask.base import get_collection_names, replace_name_in_key
     from dask.core import flatten
@@ -40,25 +50,52 @@ def renamed(collection: Any) -> Any:
         return collection
     if not _reads_cells(graph.layers):
         return collection
-    names = {
-        old: f"{PERSISTED_PREFIX}{uuid.uuid4().hex}" for old in get_collection_names(collection)
-    }
+    names = {old: _new_name() for old in get_collection_names(collection)}
     layers, needs, outputs = dict[Any, Any](), dict[Any, Any](), set(collection.__dask_layers__())
+    # Of a bag's tasks that are fused, all but the last give iterators, which can be read only once.
+    # A task with a second input is not fused.
+    extra = [_new_name()] if _is_a(collection, "dask.bag", "Bag") else []
+    for name in extra:
+        layers[name], needs[name] = {name: (tuple,)}, set()
     for key in flatten(collection.__dask_keys__()):
         new, old = replace_name_in_key(key, names), key if isinstance(key, str) else key[0]
         layer = new if isinstance(collection, Delayed) else names[old]
-        layers.setdefault(layer, {})[new] = (_same, key)
-        needs[layer] = {old} if old in outputs else outputs
+        layers.setdefault(layer, {})[new] = (_same, key, *extra)
+        needs[layer] = ({old} if old in outputs else outputs) | {*extra}
     graph = HighLevelGraph({**graph.layers, **layers}, {**graph.dependencies, **needs})
     rebuild, more = collection.__dask_postpersist__()
     return rebuild(graph, *more, rename=names)
+
+
+def _renamed_frame(kept: Any) -> Any:
+    """A dataframe gets its keys only when it is optimized, so it is renamed after persisting."""
+    name, parts = _new_name(), kept.expr.operand("layer")
+    rebuild, more = kept.__dask_postpersist__()
+    keys = kept.expr.operand("keys")
+    return rebuild({(name, index): parts[key] for index, key in enumerate(keys)}, *more)
+
+
+def _is_frame_of_cells(collection: Any) -> bool:
+    is_frame = _is_a(collection, "dask.dataframe.dask_expr._collection", "FrameBase")
+    return is_frame and holds_handle(collection.expr)
+
+
+def persist_apart(
+    usual: Callable[[list[Any]], Iterable[Any]], collections: Iterable[Any]
+) -> list[Any]:
+    """Has `usual` persist them. The copies of those that come from a cluster get new names."""
+    originals = [*map(_renamed, collections)]
+    return [
+        _renamed_frame(kept) if _is_frame_of_cells(original) else kept
+        for original, kept in zip(originals, usual(originals), strict=True)
+    ]
 
 
 def _persist(usual: Callable[..., Any], *args: Any, traverse: bool = True, **options: Any) -> Any:
     from dask.base import unpack_collections
 
     collections, repack = unpack_collections(*args, traverse=traverse)
-    return repack(usual(*map(renamed, collections), **options))
+    return repack(persist_apart(lambda lazy: usual(*lazy, **options), collections))
 
 
 def _forward(*args: Any, _upwell_persist: Any, **options: Any) -> Any:

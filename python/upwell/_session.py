@@ -5,12 +5,12 @@ import functools
 import os
 import uuid
 import weakref
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields, replace
 from datetime import timedelta
 from typing import Any, ClassVar, NamedTuple
 
 from upwell import _native, _persisting
-from upwell._viewer import Viewer
+from upwell._viewer import Viewer, viewer_for
 from upwell.errors import NotFound, PermissionDenied
 
 # Unpickled handles share what they opened, so that a worker does not connect for every task.
@@ -136,10 +136,14 @@ class Session:
             _held.pop((self.endpoint, _Identity.of(self.snapshot)), None)
             self.snapshot.release()
 
+    @property
+    def may_be_cached(self) -> bool:
+        """A cache would keep a snapshot without a name from ending."""
+        return self.snapshot is None or self.snapshot.info.lasting
+
     def __reduce__(self) -> tuple[Any, ...]:
         snapshot = None if self.snapshot is None else _Identity.of(self.snapshot)
-        is_passing = snapshot is not None and not snapshot.lasting
-        return _share if is_passing else _resume, (self.endpoint, self.read_only, snapshot)
+        return _unpickle, (replace(self.endpoint, viewer=None), self.read_only, snapshot)
 
 
 @functools.lru_cache(MAX_SHARED_SESSIONS)
@@ -155,3 +159,46 @@ def _share(endpoint: Endpoint, read_only: bool, wanted: _Identity) -> Session:
     if (snapshot := _held.get((endpoint, wanted))) is None:
         snapshot = _held[endpoint, wanted] = live._again(wanted)
     return replace(live, snapshot=snapshot)
+
+
+def _reach(endpoint: Endpoint, read_only: bool, snapshot: _Identity | None) -> Session:
+    endpoint = replace(endpoint, viewer=viewer_for(endpoint.address))
+    if snapshot is None or snapshot.lasting:
+        return _resume(endpoint, read_only, snapshot)
+    return _share(endpoint, read_only, snapshot)
+
+
+class Unreached(Session):
+    """A copy that could not be connected when it was unpickled. Each use tries again, and either
+    raises or makes an ordinary session of it."""
+
+    _pickled: tuple[Any, ...]
+    _FIELDS = frozenset(one.name for one in fields(Session))
+
+    def __init__(self, *pickled: Any) -> None:
+        object.__setattr__(self, "_pickled", pickled)
+
+    def __getattribute__(self, key: str) -> Any:
+        if key in Unreached._FIELDS:
+            vars(self).update(vars(_reach(*self._pickled)))
+            object.__setattr__(self, "__class__", Session)
+        return object.__getattribute__(self, key)
+
+    @property
+    def may_be_cached(self) -> bool:
+        return False
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickle, self._pickled
+
+    def __repr__(self) -> str:
+        return "<a session that is not connected>"
+
+
+def _unpickle(*pickled: Any) -> Session:
+    """A dask worker that fails to unpickle a task drops its scheduler, and the job hangs."""
+    _persisting.watch_for_dask()
+    try:
+        return _reach(*pickled)
+    except Exception:
+        return Unreached(*pickled)

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import math
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
@@ -10,8 +11,8 @@ from typing import Any
 import numpy as np
 
 from upwell import _native
-from upwell._indexing import Plan, plan_numpy
-from upwell._keys import frozen_keys
+from upwell._indexing import BOX_COST_BYTES, Plan, plan_numpy
+from upwell._keys import Indices, frozen_keys
 from upwell._native import FreshShape
 from upwell._reading import grid_of
 from upwell.errors import Dropped, OutOfRange
@@ -19,6 +20,27 @@ from upwell.errors import Dropped, OutOfRange
 # Owners hear of this many blocks ahead. The client fetches only as many as its byte limit allows.
 MAX_DECLARED_BLOCKS = 512
 DECLARE_BATCH_BLOCKS = 128
+# Scattered points take a box each. No further key is taken ahead beyond this many.
+MAX_DECLARED_BOXES = 100_000
+# A box that is fetched ahead takes 9 µs, and one of a plain read 0.3. So this many cost the round
+# trip that fetching them ahead would save.
+MAX_SMALL_BOXES_AHEAD = 100
+
+
+def is_worth_fetching_ahead(plan: Plan, dtype: np.dtype[Any]) -> bool:
+    """If not, the nodes are told to load its chunks, and it is read in its turn."""
+    count, size_bytes = len(plan.boxes), math.prod(plan.buffer_shape) * dtype.itemsize
+    return count <= MAX_SMALL_BOXES_AHEAD or size_bytes >= count * BOX_COST_BYTES
+
+
+def one_for_each_chunk(array: _native.Array, boxes: Indices) -> Indices:
+    """Enough of the boxes for an announcement, which tells the nodes only of chunks."""
+    if len(boxes) < 2:
+        return boxes
+    ends = (boxes[:, :, :2] - (0, 1)) // np.array(array.info().spec.chunks)[:, None]
+    order = np.lexsort((rows := ends.reshape(len(boxes), -1)).T)
+    is_first = np.append(True, np.diff(rows[order], axis=0).any(axis=1))
+    return boxes.take(np.sort(order[is_first]), axis=0)
 
 
 def stream(
@@ -35,6 +57,7 @@ def stream(
     # A stream tells the nodes of its next few dozen boxes, which is too few for lists.
     announced = functools.cache(lambda: _native.Announcement(array))
     waiting: deque[tuple[Any, _native.PlainIndex | Plan | None]] = deque()
+    waiting_boxes, told_counts = 0, deque[int]()  # Of the plans among those.
 
     def plan(key: Any) -> Plan | None:
         with contextlib.suppress(IndexError, TypeError, ValueError):
@@ -43,25 +66,33 @@ def stream(
         return None
 
     def declare(count: int) -> bool:
-        given = list(itertools.islice(rest, count))
-        indices = [array.resolve(key) or plan(key) for key in given]
-        if None in indices:  # It may lie in steps that are new.
-            array.refresh()
-            indices = [array.resolve(key) or plan(key) for key in given]
-        source.declare([index for index in indices if isinstance(index, _native.PlainIndex)])
-        for index in indices:
+        """Gives whether there may be more keys."""
+        nonlocal waiting_boxes
+        plain, refreshed, wanted = list[_native.PlainIndex](), False, len(waiting) + count
+        for key in itertools.islice(rest, count):
+            if (index := array.resolve(key) or plan(key)) is None and not refreshed:
+                array.refresh()  # It may lie in steps that are new.
+                index, refreshed = array.resolve(key) or plan(key), True
             if isinstance(index, Plan):
-                others().declare_boxes(index.boxes)
-                announced().declare_boxes(index.boxes)
-        waiting.extend(zip(given, indices, strict=True))
-        return len(given) == count
+                if is_worth_fetching_ahead(index, dtype):
+                    others().declare_boxes(index.boxes)
+                announced().declare_boxes(told := one_for_each_chunk(array, index.boxes))
+                told_counts.append(len(told))
+                waiting_boxes += len(index.boxes)
+            elif index is not None:
+                plain.append(index)
+            waiting.append((key, index))
+            if waiting_boxes >= MAX_DECLARED_BOXES:
+                break
+        source.declare(plain)
+        return len(waiting) == wanted or waiting_boxes >= MAX_DECLARED_BOXES
 
     def take(key: Any, index: _native.PlainIndex | Plan | None) -> Any:
-        """None if the key now means other cells than were declared."""
+        """None unless it was declared, and the key still means the same cells."""
         if isinstance(index, _native.PlainIndex):
             block = source.take(dtype)
             return block if frozen or array.still_means(key, index) else None
-        if index is None:
+        if index is None or not is_worth_fetching_ahead(index, dtype):
             return None
         follows = index.key.follows_shape
         fresh = FreshShape.ALL if array.info().order_dim in follows else FreshShape.ALL_BUT_STEPS
@@ -71,19 +102,27 @@ def stream(
         now = plan(key) if follows and not frozen else index
         return now.result(cells) if now and np.array_equal(now.boxes, index.boxes) else None
 
+    def has_room(blocks: int) -> bool:
+        return len(waiting) + blocks <= MAX_DECLARED_BLOCKS and waiting_boxes < MAX_DECLARED_BOXES
+
     def blocks(more: bool) -> Iterator[Any]:
+        nonlocal waiting_boxes
         while waiting:
             key, index = waiting.popleft()
-            if more and len(waiting) <= MAX_DECLARED_BLOCKS - DECLARE_BATCH_BLOCKS:
+            waiting_boxes -= len(index.boxes) if isinstance(index, Plan) else 0
+            if more and has_room(DECLARE_BATCH_BLOCKS):
                 more = declare(DECLARE_BATCH_BLOCKS)
             try:
                 block = take(key, index)
             except (Dropped, OutOfRange):  # The key may mean other cells by now.
                 block = None
-            yield read(key) if block is None else block
+            block = read(key) if block is None else block
+            if isinstance(index, Plan):
+                announced().pass_boxes(told_counts.popleft())
+            yield block
 
     # The first block is on its way while the other keys are resolved.
-    return blocks(declare(1) and declare(MAX_DECLARED_BLOCKS - 1))
+    return blocks(declare(1) and (not has_room(1) or declare(MAX_DECLARED_BLOCKS - 1)))
 
 
 def _product(axes: Sequence[Iterable[Any]]) -> Iterator[tuple[Any, ...]]:

@@ -9,7 +9,6 @@ import weakref
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any
 from urllib.parse import quote, unquote
 
 from upwell.errors import NotFound, StorageError, from_status
@@ -37,7 +36,7 @@ def _end(process: "subprocess.Popen[bytes]", owner: int) -> None:
 
 
 class Viewer:
-    """Lives as long as a handle needs it. Unpickling starts one for the same moment."""
+    """Lives as long as a handle needs it. Unpickling a handle starts one for the same moment."""
 
     def __init__(self, location: str, *flags: str) -> None:
         process = subprocess.Popen(
@@ -66,9 +65,6 @@ class Viewer:
         (watch := select.poll()).register(self._output, select.POLLIN)
         return bool(watch.poll(0))
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        return viewer_at, (self.address,)
-
 
 _viewers = weakref.WeakValueDictionary[str, Viewer]()
 
@@ -82,7 +78,10 @@ def open_viewer(location: str | os.PathLike[str], at: int | str | datetime | Non
     return Viewer(location, *([] if at is None else [f"--at={at}"]))
 
 
-def viewer_at(address: str) -> Viewer:
+def viewer_for(address: str) -> Viewer | None:
+    """None unless the address is an archive's."""
+    if not (address.startswith(ADDRESS_PREFIX) and "@" in address):
+        return None
     quoted, _, moment = address.removeprefix(ADDRESS_PREFIX).rpartition("@")
     location, version = unquote(quoted), moment.partition("-")[0]
     with _starting:

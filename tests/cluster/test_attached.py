@@ -363,16 +363,11 @@ def test_a_large_source_gets_checksums_that_last(make_cluster, folder, kind, how
         subprocess.run(change, shell=True, cwd=folder, check=True)
         db.evict("disk")
         assert db["d/v"][:4, 5, 5].tolist() == [1, 2, 3, 4], change
+        assert not losses(cluster), change
     turn_twos_into_nines(file)
     db.evict("disk")
-    try:
-        cells = db["d/v"][1]
-    except upwell.DataLoss as error:
-        assert "has changed" in str(error)
-    else:  # The chunk was listed as lost already, so the cache has kept its last copy.
-        assert (cells == 2).all()
-        listed = [loss["cells"][0] for loss in losses(cluster) if loss["cause"] == "source"]
-        assert any(start <= 1 < stop for start, stop in listed)
+    with pytest.raises(upwell.DataLoss, match="has changed"):
+        db["d/v"][1]
 
 
 def test_the_checksums_of_an_undone_append_do_not_judge_the_next(make_cluster, folder, tmp_path):

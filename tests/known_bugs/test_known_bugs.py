@@ -14,12 +14,13 @@ import pytest
 from harness import ROOT
 
 SCRIPTS = sorted(path for path in Path(__file__).parent.glob("*/*.py") if path.stem != "lib")
+LACKS_RIGHTS = 77
 FIXED = {
     "hung_object_is_not_read_through_parity",
     "restart_shifts_a_member_with_its_own_window",
     "writes_of_many_chunks_pass_the_memory_bound",
 }
-OPEN = pytest.mark.xfail(reason="see the README's known issues")
+OPEN = pytest.mark.xfail(raises=AssertionError, reason="see docs/known-issues.md")
 CASES = [pytest.param(s, id=s.stem, marks=() if s.stem in FIXED else OPEN) for s in SCRIPTS]
 
 
@@ -28,4 +29,8 @@ CASES = [pytest.param(s, id=s.stem, marks=() if s.stem in FIXED else OPEN) for s
 def test_the_bug_is_gone(script):
     environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
     done = subprocess.run([sys.executable, "-B", script], cwd=ROOT, env=environment)
+    if done.returncode == LACKS_RIGHTS:
+        pytest.skip("it needs a loop device, and a namespace for its mounts")
+    if done.returncode != 1:  # The script itself may have failed, which shows no bug.
+        done.check_returncode()
     assert done.returncode == 0

@@ -56,6 +56,21 @@ SELECTIONS = [
 ]
 
 
+@pytest.mark.parametrize(
+    "selection", [*SELECTIONS, {"time": POINTS, "level": 0, "y": POINTS, "x": 1}]
+)
+@pytest.mark.parametrize("kind", ["S3", "U3"])
+def test_dask_selects_from_text_that_is_stored_as_characters(
+    store, name, tmp_path, kind, selection
+):
+    text = np.random.default_rng(0).integers(0, 999, (30, 6, 30, 30))
+    data = xr.Dataset({"flag": (("time", "level", "y", "x"), text.astype(kind))})
+    data.to_netcdf(tmp_path / "a.nc", encoding={"flag": {"dtype": "S1"}})
+    upwell.import_files([str(tmp_path / "a.nc")], store, name)
+    got = xr.open_dataset(store.url(name), chunks={}).flag.isel(selection)
+    assert got.values.tolist() == data.flag.isel(selection).values.tolist()
+
+
 @pytest.mark.parametrize("selection", SELECTIONS)
 def test_dask_reads_only_what_is_selected(url, selection):
     chunked, plain = xr.open_dataset(url, chunks={}), xr.open_dataset(url)

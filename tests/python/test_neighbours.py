@@ -7,6 +7,7 @@ from functools import partial
 
 import dask
 import dask.array as da
+import dask.bag as db
 import distributed
 import numpy as np
 import pytest
@@ -38,6 +39,17 @@ def from_cluster(cluster, name):
     return dask.delayed(lambda clusters: clusters[0][name][:])([cluster])
 
 
+def reader_of(array):
+    class Base:
+        def __call__(self):
+            return array[:]
+
+    class Reader(Base):
+        pass
+
+    return Reader()
+
+
 OPENINGS = [
     lambda array: xr.open_dataset(array, chunks={}),
     lambda array: xr.open_dataarray(array, chunks={}, inline_array=True) + 0,
@@ -48,6 +60,7 @@ OPENINGS = [
     lambda array: from_function(partial(np.array, array)),
     lambda array: from_function(lambda: array[:]),
     lambda array: from_cluster(upwell.Cluster(array._session), array.name),
+    lambda array: dask.delayed(reader_of(array))(),
 ]
 
 
@@ -66,6 +79,88 @@ def test_a_persisted_copy_leaves_its_original_fresh(field, client, opening, way)
         field[:] = 3
         assert (values(lazy), values(kept), values(lazy - kept)) == ({3}, {1}, {2})
         assert values(lazy.persist()) == {3}
+
+
+@pytest.mark.parametrize("way", ["threads", "method", "client"])
+@pytest.mark.parametrize(
+    "then",
+    [
+        lambda bag: bag,
+        lambda bag: bag.filter(bool),
+        lambda bag: bag.map(lambda total: [total]).flatten(),
+        lambda bag: bag.map_partitions(np.fromiter, float),
+    ],
+)
+def test_a_persisted_bag_can_be_used_again(field, client, then, way):
+    with dask.config.set(scheduler="threads" if way == "threads" else client):
+        lazy = then(db.range(8, npartitions=2).map(lambda step: field[step].sum()))
+        kept = client.persist(lazy) if way == "client" else lazy.persist()
+        assert kept.sum().compute() == 16
+        field[:] = 3
+        assert [bag.sum().compute() for bag in (kept, lazy, kept)] == [16, 48, 16]
+
+
+@pytest.mark.parametrize("way", ["threads", "method", "client"])
+@pytest.mark.parametrize("then", [lambda frame: frame, lambda frame: frame[0].mean()])
+def test_dataframes_that_are_persisted_in_turn_stay_apart(field, client, then, way):
+    pytest.importorskip("pyarrow")
+    persist = client.persist if way == "client" else lambda lazy: lazy.persist()
+    with dask.config.set(scheduler="threads" if way == "threads" else client):
+        lazy = then(da.from_array(field, chunks=2).to_dask_dataframe())
+        assert values(old := persist(lazy)) == {1}
+        field[:] = 3
+        new = persist(lazy)
+        assert [*map(values, (old, new, new - old, lazy - old))] == [{1}, {3}, {2}, {2}]
+
+
+@pytest.mark.parametrize("opening", [lambda array: array, partial(xr.open_dataarray, cache=False)])
+def test_a_scattered_handle_is_read_afresh(field, client, opening):
+    def total(cells):
+        return float(np.sum(cells[:]))
+
+    (sent,) = client.scatter([opening(field)])
+    lazy = dask.delayed(total)(sent) + 0
+
+    def start():
+        calls = [client.submit(total, sent), *client.map(total, [sent]), client.compute(lazy)]
+        return [*calls, *client.futures_of(client.persist(lazy))]
+
+    graph = lazy.__dask_graph__()
+    running = client.get(graph, list(graph), sync=False)  # It holds every result.
+    client.gather(running)
+    earlier = start()
+    assert client.gather(earlier) == [16] * 4
+    field[:] = 3
+    assert client.gather(start()) == [48] * 4
+
+
+class OldCellsError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OldCellsError, reason="see the README's known issues")
+@pytest.mark.parametrize("opens", ["the same task", "an earlier task"])
+def test_a_handle_that_a_task_has_made_is_read_afresh(store, field, client, opens):
+    def connect(address, name):
+        return upwell.connect(address)[name]
+
+    def total(*where):
+        return (connect(*where) if opens == "the same task" else where[0])[:].sum()
+
+    where = [store.address, field.name]
+    if opens == "an earlier task":
+        where = [client.submit(connect, *where)]
+    earlier = client.submit(total, *where)
+    assert earlier.result() == 16
+    field[:] = 3
+    assert client.submit(total, *where, pure=False).result() == 48
+    if client.submit(total, *where).result() == earlier.result():
+        raise OldCellsError
+
+
+def test_calls_without_a_handle_are_still_shared(field, client):
+    _, numbers = client.scatter(field), client.scatter(np.arange(3))
+    assert client.submit(np.sum, numbers).key == client.submit(np.sum, numbers).key
 
 
 def shuffled(array):
@@ -90,7 +185,8 @@ def test_a_computation_takes_no_blocks_from_one_that_runs(field, client, opening
 @pytest.mark.parametrize("optimize", [False, True])
 def test_a_shuffle_takes_blocks_from_elsewhere_too(field, client, optimize):
     joined = da.concatenate([da.zeros((8, 2), chunks=2) + 2, da.from_array(field, chunks=2)])
-    series = client.compute(joined.rechunk((16, 1), method="p2p"), optimize_graph=optimize)
+    with dask.config.set({"array.chunk-size": 32}):  # Or dask would merge the blocks first.
+        series = client.compute(joined.rechunk((16, 1), method="p2p"), optimize_graph=optimize)
     assert series.result()[:, 1].tolist() == [2] * 8 + [1] * 8
 
 

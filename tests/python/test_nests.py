@@ -192,7 +192,7 @@ def test_a_publish_never_leaves_out_the_hours_that_its_commit_adds(store, run, w
     assert hours_shown(nest) == nest["time"][:].tolist()
 
 
-@pytest.mark.xfail(strict=True, reason="see the README's known issues")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_a_cycle_with_a_coarser_member_finishes(store, name):
     store.create_group(name).set_cycles("run%n", steps=5)
     run = new_run(store, f"{name}/run1", [0, 6, 12, 18, 24])

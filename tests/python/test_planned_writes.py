@@ -505,6 +505,7 @@ def test_a_rerun_that_fails_does_not_deny_the_commit(store, name, url, workers):
     with pytest.raises(upwell.NotFound):  # A new computation has committed nothing.
         pending.compute(scheduler=workers)
     assert store[name]["v"][:].tolist() == [2, 2]
+    workers.submit(uuid.uuid4, pure=False).result()  # The worker has heard what is cancelled.
     while any(workers.run(lambda dask_worker: dask_worker.state.executing_count).values()):
         time.sleep(0.01)
     with contextlib.suppress(upwell.NotFound):

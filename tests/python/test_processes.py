@@ -1,5 +1,6 @@
 """Handles in threads, in other processes, and under signals."""
 
+import gc
 import multiprocessing
 import pickle
 import subprocess
@@ -65,8 +66,9 @@ def test_a_pickle_never_reads_the_snapshot_that_took_its_name(store, name, ocean
     store.delete_snapshot(name)
     ocean[0] = -1
     new = pickle.dumps(ocean.snapshot(name))
+    copy = pickle.loads(old)
     with pytest.raises(upwell.NotFound, match="was deleted"):
-        pickle.loads(old)
+        copy[0]
     assert pickle.loads(new)[0, 0, 0] == -1
     store.delete_snapshot(name)
 
@@ -76,10 +78,42 @@ def test_a_snapshot_that_has_ended_says_why(store, name):
     group.create_array("a", 1, "int8")
     with group.snapshot() as frozen:
         array, pickled = frozen["a"], pickle.dumps(frozen)
-    uses = array.read, frozen.list, lambda: "a" in frozen, lambda: pickle.loads(pickled)
+    copy = pickle.loads(pickle.dumps(pickle.loads(pickled)))
+    uses = array.read, frozen.list, lambda: "a" in frozen, copy.list, lambda: copy["a"]
     for use in (*uses, lambda: frozen["a"], lambda: list(array)):
         with pytest.raises(upwell.NotFound, match="ends with the handle that took it"):
             use()
+
+
+def test_a_copy_that_cannot_connect_fails_only_while_it_cannot(store, name, url, monkeypatch):
+    def refuse(*_):
+        raise upwell.Unavailable("no node answers")
+
+    cycle = xr.Dataset({"u": ("time", [1.0, 2.0])}, {"time": np.array([0, 1], "M8[h]")})
+    upwell.to_upwell(cycle, f"{url}/1970010100")
+    group = upwell.connect(store.address)[f"{name}/1970010100"]
+    pickled = pickle.dumps([group, group["u"], xr.open_dataset(group).u])
+    monkeypatch.setattr(upwell._session.Endpoint, "connect", refuse)
+    group, array, lazy = pickle.loads(pickle.dumps(pickle.loads(pickled)))
+    reads = [lambda: group["u"][:], array.read, lazy.to_numpy]
+    for read in reads:
+        with pytest.raises(upwell.Unavailable, match="no node answers"):
+            read()
+    monkeypatch.undo()
+    assert [read().tolist() for read in reads] == [[1, 2]] * 3
+    assert group.open("u", read_only=True).read_only
+
+
+def test_a_view_of_a_snapshot_that_has_ended_fails_only_when_it_is_used(store, name, url):
+    cycle = xr.Dataset({"u": ("time", [1.0, 2.0])}, {"time": np.array([0, 1], "M8[h]")})
+    upwell.to_upwell(cycle, f"{url}/1970010100")
+    store[name].set_cycles("%Y%m%d%H")
+    with store[name].snapshot() as frozen:
+        pickled = pickle.dumps([xr.open_dataset(frozen, view="best").u, frozen["1970010100/u"]])
+    gc.collect()
+    for copy in pickle.loads(pickle.dumps(pickle.loads(pickled))):
+        with pytest.raises(upwell.NotFound, match="ends with the handle that took it"):
+            np.asarray(copy)
 
 
 def test_a_pickle_holds_no_secret(tmp_path):

@@ -8,6 +8,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import upwell
+from upwell import _streams
 
 
 def test_a_reader_waits_for_a_published_step(ocean, other):
@@ -47,6 +48,26 @@ def test_a_stream_takes_any_index_and_fails_in_turn(ocean):
 def test_an_endless_stream_is_taken_a_little_at_a_time(ocean):
     blocks = ocean.stream((t % 6, 0, 0) for t in itertools.count())
     assert list(itertools.islice(blocks, 1200)) == [t % 6 * 63 for t in range(1200)]
+
+
+def test_a_stream_of_scattered_points_keeps_few_of_them(store, name):
+    array = store.create_array(name, (3, 2000, 2000), "i4", chunks=(1, 1000, 1000))
+    y, x = np.divmod(np.random.default_rng(0).choice(2000**2, 2000, replace=False), 2000)
+    array[1, y, x] = np.arange(2000)
+    taken = itertools.count()
+    blocks = array.stream((next(taken) % 3, y, x) for _ in range(300))
+    first = list(itertools.islice(blocks, 60))
+    assert_array_equal(first[1::3], [np.arange(2000)] * 20)
+    assert not array.stats().ahead_bytes
+    assert next(taken) <= 60 + _streams.MAX_DECLARED_BOXES // 2000 + 1
+    assert len(list(blocks)) == 240
+
+
+def test_an_announcement_names_each_chunk_once(store, name):
+    array = store.create_array(name, (8, 8), "i4", chunks=(4, 4))
+    cells = [(5, 1), (0, 0), (3, 3), (7, 0), (0, 4)]
+    boxes = np.array([[(y, y + 1, 1), (x, x + 1, 1)] for y, x in cells] + [[(0, 1, 1), (3, 5, 1)]])
+    assert_array_equal(_streams.one_for_each_chunk(array._native, boxes), boxes[[0, 1, 4, 5]])
 
 
 def test_a_block_fetched_early_is_never_stale(ocean, other):

@@ -38,8 +38,15 @@ class Source:
     def __init__(self, session: Session, ref: str, token: str | None = None) -> None:
         """`ref` is that of the forecast's group."""
         self.session, self.ref, self._token = session, ref, token or uuid.uuid4().hex
-        self.reader = _native.JointReader(session.client, session.snapshot)
+        self._readers: list[_native.JointReader] = []
         sources.setdefault(self._token, self)
+
+    @property
+    def reader(self) -> _native.JointReader:
+        """Made on first use, since unpickling must not raise. Threads that race get the same."""
+        if not self._readers:
+            self._readers.append(_native.JointReader(self.session.client, self.session.snapshot))
+        return self._readers[0]
 
     def read_corners(
         self, fields: Sequence[Field], shape: Sequence[int] | None = None
@@ -81,9 +88,7 @@ class Source:
         return ReaderStats.of(self.reader.stats())
 
     def __reduce__(self) -> tuple[Any, ...]:
-        snapshot = self.session.snapshot
-        reopen = _reopen if snapshot is None or snapshot.info.lasting else _reopen_while_held
-        return reopen, (self.session, self.ref, self._token)
+        return _unpickle, (self.session, self.ref, self._token)
 
 
 def _reopen_while_held(session: Session, ref: str, token: str) -> Source:
@@ -94,3 +99,7 @@ def _reopen_while_held(session: Session, ref: str, token: str) -> Source:
 @functools.lru_cache(MAX_SHARED_SESSIONS)
 def _reopen(session: Session, ref: str, token: str) -> Source:
     return _reopen_while_held(session, ref, token)
+
+
+def _unpickle(session: Session, ref: str, token: str) -> Source:
+    return (_reopen if session.may_be_cached else _reopen_while_held)(session, ref, token)

@@ -13,7 +13,12 @@ import xarray as xr
 from upwell import _native
 from upwell._array import Array
 from upwell._keys import frozen, frozen_keys
-from upwell._streams import MAX_DECLARED_BLOCKS
+from upwell._streams import (
+    MAX_DECLARED_BLOCKS,
+    MAX_DECLARED_BOXES,
+    is_worth_fetching_ahead,
+    one_for_each_chunk,
+)
 from upwell._views.joined import Joined
 from upwell._xarray.cells import Delivery, Read
 from upwell._xarray.guards import only_for_speed
@@ -23,7 +28,6 @@ from upwell._xarray.view_cells import ViewDelivery
 # The window starts small, so that a job begins at once, and grows with each step that is done.
 FIRST_STEPS = 32
 GROWTH_STEPS = 2
-MAX_WINDOW_BOXES = 100_000  # Scattered points take a box each.
 
 Selection = Mapping[Any, Any] | Iterable[Mapping[Any, Any]]
 # An array with a `Read`, or a view's variable with what its `read` takes.
@@ -65,11 +69,13 @@ class Announcer:
         """A stream tells the nodes of its next few dozen boxes, which may be less than a read."""
         for handle, read in _of_arrays(reads):
             if not self._deliver or len(read.plan.boxes) > 1:
-                yield self._announcement(handle._native), read.plan.boxes
+                array = handle._native
+                yield self._announcement(array), one_for_each_chunk(array, read.plan.boxes)
 
     def add(self, reads: Reads) -> None:
         for handle, read in reads if self._deliver else ():
-            self._delivery(handle).add(read)
+            if isinstance(handle, Joined) or is_worth_fetching_ahead(read.plan, handle.dtype):
+                self._delivery(handle).add(read)
         for announcement, boxes in self._to_nodes(reads):
             announcement.declare_boxes(boxes)
 
@@ -88,7 +94,7 @@ class Window:
 
     def _extend(self, count: int) -> None:
         for _ in range(min(count, MAX_DECLARED_BLOCKS - len(self._ahead))):
-            if self._boxes > MAX_WINDOW_BOXES or (reads := next(self._steps, None)) is None:
+            if self._boxes > MAX_DECLARED_BOXES or (reads := next(self._steps, None)) is None:
                 return
             self._announcer.add(reads)
             self._ahead.append(reads)

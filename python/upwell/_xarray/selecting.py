@@ -19,6 +19,8 @@ def _from_source(adapter: Any, key: Any, usual: Any) -> Any:
     source, is_lazy = source_of(adapter.array), any(map(is_dask_collection, key.tuple))
     if source is None or is_lazy or usual is adapter.array or not usual.size:
         return None
+    if isinstance(key, indexing.VectorizedIndexer) and usual.dtype.kind in "SUO":
+        return None  # xarray's layer that joins characters fails on points, once they are read.
     import dask.array as da
 
     cells = type(source)(indexing.apply_indexer(source.array, key), source.indexer_cls)
