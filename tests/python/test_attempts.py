@@ -454,3 +454,12 @@ def test_a_freed_step_comes_back_without_the_cells_that_a_revert_took(store, run
     run["sst"][1] = 60
     run.resize(x=8)
     np.testing.assert_array_equal(run["sst"][1], [60] * 4 + [NAN] * 4)
+
+
+def test_a_nests_new_step_shows_beside_no_old_one_though_an_earlier_one_came_back(store, name):
+    run, nest = nested(store, name)
+    run.unpublish(2)
+    run.publish(2)
+    nest["sst"][5:] = 7
+    with refused():
+        run.publish(3)

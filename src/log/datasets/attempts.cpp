@@ -319,12 +319,15 @@ class AttemptJudge {
   Status CheckRunsAgree(const std::vector<std::pair<Series, RangeSet>>& published) {
     std::map<Version, std::set<RunRoles::Key>> redone;
     std::vector<std::pair<const AttemptSheet*, std::int64_t>> undone;
+    const auto brings_back = [this](const std::pair<Series, RangeSet>& own) {
+      const AttemptSheet* sheet = MarkedSheet(own.first);
+      return sheet != nullptr && !(sheet->marks.superseded & own.second).empty();
+    };
+    if (std::ranges::none_of(published, brings_back)) return {};
     for (const auto& [series, steps] : published) {
-      AttemptSheet* sheet = MarkedSheet(series);
-      if (sheet == nullptr || !sheet->old) continue;
-      if (sheet->marks.from || sheet->marks.superseded.stop() > steps.runs().begin()->first)
-        book_.OpenRunOf(series);
-      if (sheet->role != Role::kLeader) continue;
+      book_.OpenRunOf(series);
+      AttemptSheet* sheet = &book_.SheetOf(series);
+      if (!sheet->old || sheet->role != Role::kLeader) continue;
       const ArrayEntry& old = *sheet->old;
       const RangeSet own = steps - old.published - sheet->blank;
       const RangeSet left = own & sheet->marks.superseded;
