@@ -28,6 +28,8 @@ Without it the cells are only hidden.
 
 A ticket says how it saw its array, and the array keeps its last eight *turns*: steps that were withdrawn or got another time. That serves any axis.
 
+Three things need more than the marks: [where a rerun has written](bugs/slow-rank-emptied-a-published-rerun.md), [what a late variable's writer has read](bugs/models-late-variable-showed-fill.md), and [which arrays a group's call reaches](bugs/groups-unpublish-missed-arrays.md).
+
 Level 7's rule is frozen in `level7/`. Its marks are converted when a change first meets them, and not at the rise, since reverts and restores bring them back later.
 Steps that were withdrawn below level 7 have no marks, so the rise gives them some. Those never empty a step, as 0.6.0 promised that its cells stay.
 
@@ -39,22 +41,23 @@ Steps that were withdrawn below level 7 have no marks, so the rise gives them so
 - **A step stands for the nest's hours of all withdrawn steps before it.** The random test published two steps out of order, and showed a nest's hours too early. Only an `append` or `resize` passes over a step.
 - **Any step that is written after a restart is the rerun's.** A mean that is added at the end replaces nothing, and refused an undo. Only steps that the `unpublish` found count.
 - **An array without a time should take its group's declared steps for its order.** That silently changed the axis of its own `append` and `publish`, and was undone.
+- **A nest and its run need agree only on whether a step has been written since the restart.** After two crashes, each may hold another of three attempts. The random test found that.
+- **An undone restart may bring back what level 7 had hidden in a late variable.** Its second `unpublish` forgot which steps a rerun had replaced, as random stories across the rise showed. Those steps now stay hidden, as in 0.7.0.
 
 ## What it cost
 
-The live rule did not shrink. It has about 1,850 lines against 680, since it now covers members, newcomers, reverts, tickets and the conversion. The client keeps its clearing of late variables for clusters at level 7.
+The live rule did not shrink. It has about 2,450 lines against 680, since it now covers members, newcomers, reverts, tickets, slow ranks, reads and the conversion. The client keeps its clearing of late variables for clusters at level 7.
 A leader's entry keeps 32 bytes for each of its last eight turns. No speed was measured.
 
 ## What stays open
 
-- **A slow rank's `unpublish` after the step has been published again** empties it at the next write. A model that crashes just after that publish sends the same requests, and needs the emptying, or its tile would land among old cells.
-  Keeping the cells and refusing `publish` would stop every such model that skips the land. The `unpublish` keeps a moment, so a revert brings the cells back.
-- **A late variable that is written after the rerun from an earlier read** still shows, [for the reason given before](one-model-of-steps.md#what-a-job-has-read). To refuse every such write without a ticket would break the manual's own recipe.
-- **A ticket for a new step** is refused if another commit has published that step, but not if it has only added it. The job's own `resize`, followed by its tickets in two commits, looks the same.
-- **A step of over a million chunks** cannot be emptied in one commit. It now takes writes, keeps its old cells, and is published only once they have been covered. To empty it, stores would have to keep a box in place of an image for each chunk.
+- **A slow rank that shares its process with the others** still empties their tiles if they have published. [The fix that spared it](bugs/slow-rank-emptied-a-published-rerun.md) stopped a correct model.
+- **A late variable that is derived from a withdrawn step** still shows if the log is not told of the read. That is so if another process has read it, if the writing process is the model, or if it read the step while that was withdrawn.
+  The first two send the requests of a correct program, [as shown before](one-model-of-steps.md#what-a-job-has-read). The third needs the version at which each step was written again. Eight turns cannot hold that for a long rerun, and joined ones would refuse a job that trails the model.
+- **A late variable that the model writes first, in a step that it has not taken,** shows fill, as in 0.7.0. A job whose workers read and write in different processes sends the same requests, and may do so for as long as the model is down. So to show these cells would show that job's.
+- **A nest and its run may come back with two attempts** if only one of them has written a withdrawn step, the model has published an earlier step and restarted again, and you publish that step unwritten. Both are then superseded alike. A nest's write would have to outdate its run's step, and the log, which reads no times, cannot tell which that is.
+- **A ticket for a new step of a variable of another order** is refused only if another commit has published that step. The log lists the written boxes of new steps only along an array's order. To refuse it whenever the step has been added would stop a job that commits its own tickets one by one.
+- **A step of over a million chunks** cannot be emptied in one commit. It takes writes, keeps its old cells, and is published only once they have been covered. To empty it, stores would have to keep a box in place of an image for each chunk.
+  To clear only the chunks that were written would mend a sparse step alone, and the log forgets those boxes when a step is published.
 - **Means that are one short, and finer nests in `latest`, windows and cycles.** The log reads no cells, so it knows no times, and the client can only guess a member's pairing from lengths. Both need a declaration in `set_members`, which is a new option. It was not tried.
 - **A restart from 0.6.0 that was still under way at level 7** has no marks, like one with `keep_cells`, so it stays kept.
-- **A late variable that the model writes before its other variables** is hidden in a step that was withdrawn. An analyst who derives it from the old step sends the same requests, and 0.7.0 showed those cells after a `resize`.
-- **A group's `unpublish` still names each late variable.** So it fails if one is deleted meanwhile, and misses one that is made meanwhile. One that the model's user may read and not write refuses all its calls. The log should extend those edits to the run itself. There was no time to try that.
-- **A coordinate that was added late** shows fill after a restart, since readers go by the flag `late`. And a variable that is added to a run with none of the steps' order is not late. 0.7.0 has both, and no fix was tried.
-- **A member that shares its ensemble's `time`** leaves its inner groups out of its own `unpublish` and `publish`. By reading, a group that holds no coordinate covers only its own arrays. 0.7.0 has it too, and no fix was tried.

@@ -70,6 +70,7 @@ struct Publish {
   bool if_written = false;  // Leaves out those that neither this commit nor an earlier has written.
   bool needs_write =
       false;  // Refuses the commit unless it writes them, as when they need new times.
+  std::uint64_t group = 0;  // As in `Unpublish`.
 };
 // Made by `GroupSteps::Append`. Fails if one of steps start..stop-1 is published. Otherwise they
 // are withdrawn no longer.
@@ -100,6 +101,10 @@ struct Unpublish {
   // For a restore, the rest of those marks. See log/state/catalog.h.
   std::optional<std::vector<Range>> asked = {};
   std::optional<std::int64_t> restarted_from = {};
+  // The id of the group whose call this is part of. The cluster extends it to the arrays that the
+  // caller could not name. It then ignores the edits of those that `follows` marks as late.
+  std::uint64_t group = 0;
+  bool follows = false;
 };
 // Keeps the newest published step and those before it, `steps` in all. Older ones are dropped, now
 // and whenever a step is published. Zero keeps all from now on. It overrides any group's window.

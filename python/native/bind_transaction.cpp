@@ -97,7 +97,8 @@ void BindTransaction(nb::module_& module) {
              self.assumed_labels.back().stored_count = CountStoredLabels(
                  RangeSet::Of(coordinate.unwritten), coordinate.spec.shape[0], {first, last + 1});
            })
-      .def("resize", AddEdit<edit::Resize, Id, std::vector<std::int64_t>>)
+      .def("resize", AddEdit<edit::Resize, Id, std::vector<std::int64_t>, bool>, nb::arg(),
+           nb::arg(), nb::arg("if_there") = false)
       .def("drop", [](Transaction& self, const ArrayInfo& array, Step start,
                       Step stop) { AddDrops({&array}, start, stop, self); })
       .def("publish", AddEdit<edit::Publish, Id, Step, Step>)

@@ -226,15 +226,19 @@ class Draft:
                     self.labels.carry(session, info, labelled.others)
         self._put(info, plan, values.cells)
 
-    def resize(self, info: _native.ArrayInfo, lengths: Mapping[str, int]) -> None:
+    def resize(
+        self, info: _native.ArrayInfo, lengths: Mapping[str, int], follows: bool = False
+    ) -> None:
+        """A late variable that only `follows` its run must not fail the commit."""
         dims = dims_of(info.spec)
         if unknown := [dim for dim in lengths if dim not in dims]:
             raise ValueError(f"{info.spec.name!r} has no dimension {unknown[0]!r}, only {dims}")
         wanted = dict(zip(lengths, extents(lengths.values()), strict=True))
-        self.follow_shape(info)  # A check after the resize would see the resize itself.
+        if not follows:
+            self.follow_shape(info)  # A check after the resize would see the resize itself.
         self._expected.add(info.id)
         self._resized[info.id] = tuple(map(wanted.get, dims, self.shape(info)))
-        self.edits.resize(info.id, [wanted.get(dim, -1) for dim in dims])
+        self.edits.resize(info.id, [wanted.get(dim, -1) for dim in dims], follows)
 
     def grow_unwritten(self, info: _native.ArrayInfo, lengths: Mapping[str, int]) -> None:
         """A resize that a user has asked for, whose new cells may stay as they are."""

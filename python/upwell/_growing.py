@@ -149,5 +149,6 @@ def grow(
     _check_labelled(contents, dim, bare := {p: i for p, i in along.items() if lengths[p] < length})
     _check_may_be_unwritten(bare)
     # Members that are ahead stay as they are. If all are, the cluster refuses to shrink them.
+    is_led = not all(info.late for info in along.values())
     for path in [path for path in along if lengths[path] <= length] or along:
-        draft.resize(along[path], {dim: length})
+        draft.resize(along[path], {dim: length}, follows=is_led and along[path].late)

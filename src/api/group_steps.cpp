@@ -272,6 +272,7 @@ bool GroupSteps::BeginsAnew(std::int64_t step, const Transaction& transaction) c
 Status GroupSteps::Publish(std::int64_t step, Transaction& transaction) const {
   step = std::min(step, kMaxExtent);
   UPWELL_LET(by_run, InEachRun({step, step + 1}, /*publishes=*/true, transaction));
+  const std::uint64_t group = Reference::Parse(reference_).id;
   std::set<std::uint64_t> undated;
   for (const ArrayInfo& array : ordered_) {
     const std::string& run = publication_->RunOf(array.id);
@@ -298,7 +299,7 @@ Status GroupSteps::Publish(std::int64_t step, Transaction& transaction) const {
     for (const Range& own : (all - old).Ranges()) {
       transaction.edits.emplace_back(edit::Publish{array.id, own.start, own.count(),
                                                    if_written || publication_->Follows(array.id),
-                                                   undated.contains(array.id)});
+                                                   undated.contains(array.id), group});
     }
     for (const Range& own : old.Ranges())
       transaction.edits.emplace_back(edit::Publish{array.id, own.start, own.count(), true});
@@ -308,19 +309,20 @@ Status GroupSteps::Publish(std::int64_t step, Transaction& transaction) const {
 
 Status GroupSteps::Unpublish(std::int64_t step, Transaction& transaction, bool keep_cells) const {
   UPWELL_LET(by_run, InEachRun({step, kMaxExtent}, /*publishes=*/false, transaction));
-  for (const ArrayInfo& array : ordered_) {
-    transaction.edits.emplace_back(edit::Unpublish{
-        array.id, by_run.at(publication_->RunOf(array.id)).steps.start, keep_cells});
-  }
-  for (const ArrayInfo& array : others_) {
+  const std::uint64_t group = Reference::Parse(reference_).id;
+  for (const ArrayInfo& array : arrays()) {
     const auto run = by_run.find(publication_->RunOf(array.id));
-    if (run == by_run.end() || publication_->IsLabel(array.id) || array.source) continue;
-    const auto& dims = array.spec.dims;
-    transaction.edits.emplace_back(
-        edit::Unpublish{.array = array.id,
+    const bool is_ordered = array.spec.order == dim_;
+    if (!is_ordered && (run == by_run.end() || publication_->IsLabel(array.id) || array.source))
+      continue;
+    edit::Unpublish own{.array = array.id,
                         .step = run->second.steps.start,
                         .keep_cells = keep_cells,
-                        .axis = static_cast<int>(std::ranges::find(dims, dim_) - dims.begin())});
+                        .group = group,
+                        .follows = group != 0 && publication_->Follows(array.id)};
+    const auto& dims = array.spec.dims;
+    if (!is_ordered) own.axis = static_cast<int>(std::ranges::find(dims, dim_) - dims.begin());
+    transaction.edits.emplace_back(std::move(own));
   }
   return {};
 }

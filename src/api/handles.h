@@ -31,6 +31,9 @@ struct Snapshot::State {
 struct Array::State {
   State(std::shared_ptr<Cluster::State> of, std::shared_ptr<Reader> as, std::optional<Snapshot> in);
 
+  // Call before each read. See client/cluster/recent_reads.h.
+  void NoteRead(std::span<const Box> boxes, const ReadOptions& options = {}) const;
+
   const std::shared_ptr<Cluster::State> cluster;
   const std::shared_ptr<Reader> reader;
   const std::optional<Snapshot> snapshot;

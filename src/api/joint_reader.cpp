@@ -70,7 +70,7 @@ struct JointReader::Work {
     readers = std::move(opened);
     std::byte* out = cells.get();
     for (std::size_t i = 0; i < pieces.size(); out += pieces[i++].bytes)
-      read.Add(readers[i], std::move(pieces[i].boxes), std::span(out, pieces[i].bytes));
+      read.Add(readers[i], pieces[i].boxes, std::span(out, pieces[i].bytes));
     co_return Status();
   }
 
@@ -159,8 +159,11 @@ Result<JointReader::Cells> JointReader::Finish(const Plan& plan) const {
     stats.bytes += work.bytes;
   });
   Cells read{work.cells, work.bytes};
-  for (const auto& reader : work.readers)
-    read.restarts.push_back(reader->array()->facts()->info.restarts);
+  for (std::size_t i = 0; i < work.readers.size(); ++i) {
+    const auto facts = work.readers[i]->array()->facts();
+    read.restarts.push_back(facts->info.restarts);
+    cluster.pool->view().recent_reads().Note(facts->entry, work.pieces[i].boxes, true);
+  }
   return read;
 }
 

@@ -25,6 +25,7 @@ Result<Reduced> Array::Reduce(const Box& box, const Reduction& reduction,
                               ReadOptions options) const {
   // The first I/O thread renews snapshots, and a large reduction takes one.
   UPWELL_TRY(state_->cluster->pool->Io(0));
+  state_->NoteRead({&box, 1}, options);
   const auto reduce = [&](const Reduction& rule) {
     return state_->cluster->Run(upwell::Reduce, *state_->reader, box, rule,
                                 Version{options.shape_version});

@@ -4,8 +4,10 @@ Each cell's value is the number of the attempt that wrote it, and a late variabl
 model's cells from which it was derived. The rules are:
 
     loss    Cells that are published or kept, or were written since the restart began, are there.
+            So are a rerun's, if a slow rank withdraws its first step again and writes into a gap.
     mix     A published step shows one attempt, but for cells that the caller kept.
     hidden  A published step shows what its attempt wrote.
+            So it does if the model wrote a late variable first, once it had taken the step.
     stall   No write or `publish` that the manual allows is refused.
     ticket  A ticket is refused once its step has been withdrawn.
 """
@@ -31,8 +33,12 @@ class PlainRun:
         self.dead = set()  # Rows that their next write empties.
         self.doubted = set()  # Rows that may need a whole write before they are published.
         self.freed = set()  # Rows that the window may have dropped.
+        self.footprints = {}  # By variable: a rerun's first step, and what it wrote there.
+        self.reruns = {}  # By variable: what it had written when that step was withdrawn again.
         self.shown = set()
+        self.taken = set()  # Steps that `resize` has given their times again.
         self.restarts = 0
+        self.caller = None  # The process that began the last one.
         self.first_withdrawn = None  # Until the rerun publishes.
         self.attempt = [0] * STEPS  # What the model's next write stores.
         self.begun = [0] * STEPS  # What its last write stored.
@@ -45,8 +51,14 @@ class PlainRun:
 
     def write(self, path, step, tile, value):
         row = path, step
+        self.spare_rerun(path, step, tile)
         if row in self.dead | self.freed:
             self.rows.pop(row, None)
+            if self.footprints.get(path, (None,))[0] == step:
+                del self.footprints[path]
+                self.reruns.pop(path, None)
+        if step == self.footprints.get(path, (self.first_withdrawn,))[0]:
+            self.footprints.setdefault(path, (step, set()))[1].update(range(*tile))
         if path in self.leaders:
             self.begun[step] = value
         cells = self.rows.setdefault(row, {})
@@ -59,16 +71,39 @@ class PlainRun:
         self.freed.discard(row)
         self.saved.add(row)
 
+    def spare_rerun(self, path, step, tile):
+        if step not in self.reruns.get(path, ()):
+            return
+        rows = {(path, own) for own in self.reruns.pop(path)} & self.dead
+        if tile != WHOLE and not self.footprints[path][1] >= {*range(*tile)}:
+            self.dead -= rows
+            self.doubted |= rows
+            self.saved |= rows
+
+    def forget(self, path):
+        rows = {row for row in self.rows if row[0] == path}
+        self.rows = {row: cells for row, cells in self.rows.items() if row not in rows}
+        for marked in (self.saved, self.dead, self.doubted):
+            marked -= rows
+        self.footprints.pop(path, None)
+        self.reruns.pop(path, None)
+
     def withdraw(self, first):
         self.shown -= {*range(first, STEPS)}
+        self.taken -= {*range(first, STEPS)}
         for step in range(first, STEPS):
             self.withdrawals[step] += 1
 
-    def unpublish(self, first):
+    def unpublish(self, first, caller=0):
         self.withdraw(first)
         self.restarts += 1
         self.attempt[first:] = [self.restarts] * (STEPS - first)
         opened = STEPS if self.first_withdrawn is None else self.first_withdrawn
+        for path, (step, _) in [*self.footprints.items()] * (first < opened):
+            written = self.rows.keys() - self.dead
+            self.reruns[path] = {own for own in range(first, STEPS) if (path, own) in written}
+            if step != first or caller == self.caller:
+                del self.footprints[path], self.reruns[path]
         for row in self.rows:
             if row[0] == FORCING or row[1] < first:
                 continue
@@ -79,6 +114,8 @@ class PlainRun:
                 self.doubted.add(row)
         self.doubted -= self.dead
         self.first_withdrawn = min(first, opened)
+        if first < opened:
+            self.caller = caller
 
     def is_clean(self, row):
         """Whether it holds the step's attempt alone, beyond doubt."""

@@ -10,6 +10,7 @@ import xarray as xr
 from rerun_model import FORCED, FORCING, STEPS, WHOLE, WIDTH, BrokenRuleError, PlainRun
 
 import upwell
+from upwell import _native
 
 HOURS = {"units": "hours since 2027-01-06"}
 NEST = "nest/ice"  # In a member with a time of its own, and two steps for each of the run's.
@@ -24,6 +25,7 @@ class Layout:
     forcing: str | None = None  # Its order.
     window: int | None = None
     has_neighbour: bool = False  # Whether it is one of two members of an ensemble.
+    shares_time: bool = False  # With its neighbour.
 
 
 def draw_layout(random):
@@ -68,6 +70,39 @@ def draw_story(seed, restores=False):
     return layout, moves
 
 
+def draw_wider_story(seed):
+    """With more kinds of run, and with moves that take several calls."""
+    layout, moves = draw_story(seed)
+    random = Random(f"wider {seed}")
+    kind = random.choice(["plain", "plain", "across", "shared"])
+    if kind == "across" and not layout.window and NEST not in layout.leaders:
+        layout.leaders = dict.fromkeys(layout.leaders, "x")
+        layout.forcing = layout.forcing and "x"
+    elif kind == "shared" and not layout.window and NEST not in layout.leaders:
+        layout.has_neighbour = layout.shares_time = True
+    for _ in range(4):
+        step, way = random.choice([1, 2, 2, 3]), random.choice(WAYS)
+        tile = random.choice([(0, 2), (2, 4), WHOLE])
+        ranks = [
+            move
+            for rank, own in [(1, (0, 2)), (2, random.choice([(0, 2), (2, 4), (2, 4)]))]
+            for move in [
+                ("unpublish_as", rank, step),
+                ("rewrite", step, own, way),
+                ("publish", step),
+            ]
+        ]
+        choices = [
+            [("write_late_first", step, tile, way)],
+            [("unpublish", step), ("write_late_first", step, tile, way), ("publish", step)],
+            [("unpublish_amid", random.choice(["make", "unmake"]), step)],
+            ranks,
+        ]
+        at = random.randrange(len(moves) + 1)
+        moves[at:at] = random.choice(choices)
+    return layout, moves
+
+
 def indices(path, step):
     return slice(max(2 * step - 1, 0), 2 * step + 1) if path == NEST else slice(step, step + 1)
 
@@ -98,11 +133,16 @@ class Player:
     def begin(self):
         layout, hours = self.layout, range(0, 6 * STEPS, 6)
         own = {path: order for path, order in layout.leaders.items() if path != NEST}
-        run = create_run(self.store, self.path, own, hours)
+        if layout.shares_time:
+            members = {f"m0/{path}": order for path, order in own.items()} | {"m1/sst": "time"}
+            create_run(self.store, self.name, members, hours).set_members("m*")
+            run = self.run
+        else:
+            run = create_run(self.store, self.path, own, hours)
         if NEST in layout.leaders:
             create_run(run, "nest", {"ice": "time"}, range(0, hours[-1] + 1, 3))
             run.set_members("nest")
-        if layout.has_neighbour:
+        if layout.has_neighbour and not layout.shares_time:
             neighbour = create_run(self.store, f"{self.name}/m1", {"sst": "time"}, hours)
             self.store[self.name].set_members("m*")
             neighbour.create_array("k", (STEPS, WIDTH), "f4", dims=("time", "x"))[...] = 0
@@ -143,11 +183,34 @@ class Player:
                 self.plain.rows |= {(path, step): {} for step in range(STEPS)}
                 self.plain.freed |= {(path, step) for _, step in self.plain.freed}
 
+    def unmake(self):
+        for path in self.layout.late:
+            if path in self.run:
+                self.run.delete(path)
+                self.plain.forget(path)
+                self.ticket = None
+
     def unpublish(self, step):
         self.run.unpublish(step)
+        self.note_restart(step)
+
+    def unpublish_as(self, caller, step):
+        """Other options give it a client of its own, as another process has."""
+        upwell.connect(self.store.address, timeout=300 - caller)[self.path].unpublish(step)
+        self.note_restart(step, caller)
+
+    def unpublish_amid(self, move, step):
+        """The move comes after the call has listed the run."""
+        run, edits = self.run, _native.Transaction()
+        run._steps(None).unpublish(step, edits, False)
+        getattr(self, move)()
+        run._session.writer().commit(edits)
+        self.note_restart(step)
+
+    def note_restart(self, step, caller=0):
         if self.layout.forcing:
             self.run[FORCING].unpublish(step, keep_cells=True)
-        self.plain.unpublish(step)
+        self.plain.unpublish(step, caller)
 
     def keep(self, step):
         """A correction of steps that are all published."""
@@ -155,10 +218,25 @@ class Player:
             self.run.unpublish(step, keep_cells=True)
             self.plain.withdraw(step)
 
+    def derive(self, path, step):
+        if path in self.layout.late:
+            with contextlib.suppress(upwell.Dropped):
+                self.run["sst"][step]
+        return self.plain.value_for(path, step)
+
     def write(self, path, step, tile, way):
-        if path not in self.run:
-            return
-        array, value = self.run[path], self.plain.value_for(path, step)
+        if path in self.run:
+            self.store_tile(path, step, tile, way, self.derive(path, step))
+
+    def write_late_first(self, step, tile, way):
+        (path,) = self.layout.late
+        if path in self.run and self.may_take(step) and self.may_write(step):
+            self.resize(step)
+            self.store_tile(path, step, tile, way, self.plain.attempt[step])
+            self.rewrite(step, tile, way)
+
+    def store_tile(self, path, step, tile, way, value):
+        array = self.run[path]
         box = indices(path, step), slice(*tile)
         with self.refusable(self.may_write(step)):
             if way == "index":
@@ -180,7 +258,7 @@ class Player:
 
     def prepare(self, path, step, tile):
         if path in self.run and self.may_write(step):
-            value = self.plain.value_for(path, step)
+            value = self.derive(path, step)
             with self.store.prepare() as part:
                 part.write(self.run[path], (indices(path, step), slice(*tile)), value)
             self.ticket = part.ticket, self.plain.withdrawals[step], (path, step, tile, value)
@@ -206,8 +284,14 @@ class Player:
             self.run.publish(step)
             self.plain.publish(step)
 
+    def may_take(self, step):
+        has_own_times = NEST not in self.layout.leaders and not self.layout.shares_time
+        # If the steps order no variable, only their times are withdrawn, and so are taken once.
+        is_taken = step in self.plain.taken and "time" not in self.layout.leaders.values()
+        return has_own_times and step not in self.plain.shown and not is_taken
+
     def append(self, step):
-        if step in self.plain.shown or NEST in self.layout.leaders:
+        if not self.may_take(step):
             return
         value = self.plain.attempt[step]
         with self.refusable(self.may_write(step)):
@@ -219,9 +303,10 @@ class Player:
 
     def resize(self, step):
         """Takes the withdrawn step by its time, which changes nothing."""
-        if step not in self.plain.shown and NEST not in self.layout.leaders:
+        if self.may_take(step):
             with self.refusable(self.may_write(step)):
                 self.run.resize(time={"time": [6 * step]})
+                self.plain.taken.add(step)
 
     def undelete(self):
         """A delete is sure to have a moment of its own."""
@@ -265,7 +350,12 @@ class Player:
         return {row: np.array(cells) for row, cells in rows.items()}
 
     def check_published(self):
-        plain, rows = self.plain, self.published_rows(self.run)
+        plain = self.plain
+        if self.layout.shares_time:
+            shared = self.published_rows(self.store[self.name]).items()
+            rows = {(path[3:], step): cells for (path, step), cells in shared if path[:2] == "m0"}
+        else:
+            rows = self.published_rows(self.run)
         for (path, step), cells in rows.items():
             if step not in plain.shown:
                 raise BrokenRuleError("mix", f"{path}[{step}] shows, but is not published")
@@ -277,7 +367,7 @@ class Player:
                 cells = rows.get(row)
                 if cells is None or (cells[:, [*owed]] != [*owed.values()]).any():
                     raise BrokenRuleError("hidden", f"{row} shows {cells}, not {owed}")
-        if self.layout.has_neighbour:
+        if self.layout.has_neighbour and not self.layout.shares_time:
             rows = self.published_rows(self.store[f"{self.name}/m1"])
             if len(rows) != 2 * STEPS or np.any([*rows.values()]):
                 raise BrokenRuleError("hidden", f"the other member shows {rows}")

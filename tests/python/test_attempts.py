@@ -127,7 +127,7 @@ def test_what_was_derived_before_the_models_write_is_hidden_and_not_lost(run, or
         run.resize(time={"time": [12]})
         how = "index"
     array = array or late(run, order=order, cells=None)
-    array[2] = 7
+    array[2] = run["sst"][2] - 5 if made == "after the resize" else 7
     rerun(run, how)
     assert opened(run).late[2].isnull().all()
     assert array[2].tolist() == [7] * 4
@@ -312,6 +312,17 @@ def test_a_nests_new_step_is_not_published_beside_its_runs_old_one(store, name):
     run, nest = nested(store, name, (0, 6, 12, 18))
     run.unpublish(2)
     nest["sst"][2] = 7
+    with refused():
+        run.publish(2)
+
+
+@pytest.mark.parametrize("writes", [("nest/sst", None), ("sst", "nest/sst")])
+def test_a_nest_and_its_run_are_of_one_attempt_after_two_crashes(store, name, writes):
+    run, _ = nested(store, name, (0, 6, 12, 18))
+    for path in writes:
+        run.unpublish(2)
+        if path:
+            run[path][2] = 7
     with refused():
         run.publish(2)
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from rerun_model import FORCING, BrokenRuleError
-from rerun_stories import Player, draw_story
+from rerun_stories import Player, draw_story, draw_wider_story, indices
 
 import upwell
 
@@ -52,6 +52,18 @@ def test_restarts_keep_the_rules(store, first):
         play(store, *draw_story(seed))
 
 
+NEST_OF_ANOTHER_ATTEMPT = pytest.mark.xfail(
+    strict=True, raises=BrokenRuleError, reason="see the README's known issues"
+)
+
+
+@pytest.mark.parametrize(
+    "seed", [pytest.param(s, marks=[NEST_OF_ANOTHER_ATTEMPT] * (s == 118)) for s in range(100, 132)]
+)
+def test_wider_stories_keep_them_too(store, seed):
+    play(store, *draw_wider_story(seed))
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_a_restored_run_keeps_them_too(store, tmp_path, seed):
     def command(verb, *words):
@@ -80,19 +92,51 @@ class EmptiesAtEachWrite(Player):
         super().write(path, step, tile, way)
 
 
+def is_caught(store, story, player, rule):
+    error = broken_rule(store, *story, player=player)
+    return error and error.rule == rule and not broken_rule(store, *story)
+
+
 @pytest.mark.parametrize(("player", "rule"), [(KeepsOldCells, "mix"), (EmptiesAtEachWrite, "loss")])
 def test_a_planted_bug_is_caught(store, player, rule):
-    def is_caught(story):
-        error = broken_rule(store, *story, player=player)
-        return error and error.rule == rule and not broken_rule(store, *story)
+    assert any(is_caught(store, draw_story(seed), player, rule) for seed in range(60))
 
-    assert any(is_caught(draw_story(seed)) for seed in range(60))
+
+class DerivesUnseen(Player):
+    """As if the client did not tell what it has read."""
+
+    def derive(self, path, step):
+        if path in self.layout.late:
+            self.resize(step)
+        return self.plain.value_for(path, step)
+
+
+class WritesLateFirstUntaken(Player):
+    """As if taking a step began nothing."""
+
+    def resize(self, step):
+        pass
+
+
+class EmptiesForSlowRanks(Player):
+    def store_tile(self, path, step, tile, way, value):
+        if step in self.plain.reruns.get(path, ()) and self.may_write(step):
+            self.run[path][indices(path, step)] = float("nan")
+        super().store_tile(path, step, tile, way, value)
+
+
+@pytest.mark.parametrize(
+    ("player", "rule"),
+    [(DerivesUnseen, "mix"), (WritesLateFirstUntaken, "hidden"), (EmptiesForSlowRanks, "loss")],
+)
+def test_a_planted_bug_is_caught_by_a_wider_story(store, player, rule):
+    assert any(is_caught(store, draw_wider_story(seed), player, rule) for seed in range(60))
 
 
 def search(store, seeds):
     counts = collections.Counter()
     for seed in seeds:
-        layout, moves = draw_story(seed)
+        layout, moves = draw_wider_story(seed)
         error = broken_rule(store, layout, moves)
         counts[rule := error and error.rule] += 1
         if not error or counts[rule] > 5:

@@ -13,6 +13,7 @@
 #include "client/cluster/guarded.h"
 #include "client/cluster/holders.h"
 #include "client/cluster/known_array.h"
+#include "client/cluster/recent_reads.h"
 #include "client/cluster/retry_budget.h"
 #include "rpc/inquiry.h"
 
@@ -56,6 +57,9 @@ class ClusterView {
   // The `DigestOfStarts` that some node has lately sent with cells. Zero before the first.
   std::atomic<std::uint64_t>& heard_starts() { return heard_starts_; }
 
+  // Tells this process's restarts from others'. Zero before its first.
+  std::atomic<std::uint64_t>& caller() { return caller_; }
+
   // The last that a node has given a card for. Null before that.
   std::shared_ptr<const Panel> panel() const {
     return state_.With([](const State& state) { return state.panel; });
@@ -78,6 +82,7 @@ class ClusterView {
   std::atomic<int>& large_reads() { return large_reads_; }
   Holders& holders() { return holders_; }
   RetryBudget& budget() { return budget_; }
+  RecentReads& recent_reads() { return recent_reads_; }
 
  private:
   struct State {
@@ -94,9 +99,11 @@ class ClusterView {
   Guarded<State> state_;
   std::atomic<int> large_reads_ = 0;
   std::atomic<std::uint64_t> heard_starts_ = 0;
+  std::atomic<std::uint64_t> caller_ = 0;
   std::atomic<bool> went_back_ = false;
   Holders holders_;
   RetryBudget budget_;
+  RecentReads recent_reads_;
 };
 
 }  // namespace upwell

@@ -69,7 +69,7 @@ Status CheckWrites(const Transaction& transaction, const TicketShapes& grown,
 }
 
 struct WrittenArray {
-  std::shared_ptr<const Layout> layout;
+  std::shared_ptr<const KnownArray::Facts> facts;
   Rounding rounding = {};
   bool keeps_all_bits = false;  // Which spares all that the rounding would.
 };
@@ -94,29 +94,57 @@ Task<Result<WrittenArray>> CheckArray(Client& client, const Transaction& transac
   // Rounding must spare a marker of missing cells, however lately an attribute has declared it.
   if (const auto known = client.view().FindArray(id); known && !Rounds(known->facts()->entry)) {
     if (CheckWrites(transaction, grown, writes, known->facts()->entry, goal).ok())
-      co_return WrittenArray{known->layout()};
+      co_return WrittenArray{known->facts()};
   }
   UPWELL_CO_LET(known, co_await RefreshArray(client, id));
   const auto facts = known->facts();
   const ArrayEntry& entry = facts->entry;
   UPWELL_CO_TRY(CheckWrites(transaction, grown, writes, entry, goal));
   co_return WrittenArray{
-      known->layout(),
-      Rounds(entry) ? RoundingAfter(transaction, id, facts->info.spec) : Rounding(),
+      facts, Rounds(entry) ? RoundingAfter(transaction, id, facts->info.spec) : Rounding(),
       transaction.keeps_all_bits};
 }
 
 void AddWrite(const BoxWrite& write, const WrittenArray& array, PlannedChange& change) {
-  PlannedChange::Part part{.layout = array.layout,
+  PlannedChange::Part part{.layout = array.facts->entry.layout,
                            .box = write.box,
                            .cells = write.cells.data(),
                            .rounding = array.keeps_all_bits ? Rounding() : array.rounding};
   pb::Part& encoded = *change.message.add_parts();
   encoded.set_array(write.array);
-  if (change.parts.empty() || change.parts.back().layout != array.layout)
+  if (change.parts.empty() || change.parts.back().layout->array != part.layout->array)
     NoteRounding(array.rounding, encoded);
   Encode(part.box, encoded.mutable_box());
   change.parts.push_back(std::move(part));
+}
+
+std::uint64_t CallerOf(Client& client) {
+  std::atomic<std::uint64_t>& caller = client.view().caller();
+  if (std::uint64_t none = 0; caller == none)
+    caller.compare_exchange_strong(none, client.runtime().Random());
+  return caller ^ client.options().process;
+}
+
+void TellOfReads(const Transaction& transaction, const std::map<ArrayId, WrittenArray>& arrays,
+                 RecentReads& reads, pb::Change& change) {
+  for (const Edit& edit : transaction.edits) {
+    if (const auto* take = std::get_if<edit::Take>(&edit))
+      reads.NoteModelsEdit(ArrayId{take->array});
+    if (const auto* unpublish = std::get_if<edit::Unpublish>(&edit))
+      reads.NoteModelsEdit(ArrayId{unpublish->array});
+  }
+  std::set<ArrayId> late;
+  for (const auto& [id, array] : arrays) {
+    if (array.facts->entry.steps.late) {
+      late.insert(id);
+    } else {
+      reads.NoteModelsWrite(array.facts->entry);
+    }
+  }
+  for (pb::Part& part : *change.mutable_parts()) {
+    if (const ArrayId id{part.array()}; late.erase(id) > 0)
+      reads.Describe(arrays.at(id).facts->entry, part);
+  }
 }
 
 Status CheckSize(const PlannedChange& change) {
@@ -169,6 +197,7 @@ Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transa
   for (const Edit& edit : transaction.edits) {
     pb::Edit& out = *change.message.add_edits();
     UPWELL_CO_TRY(EncodeEdit(edit, out));
+    if (out.unpublish().supersedes()) out.mutable_unpublish()->set_caller(CallerOf(client));
   }
   std::map<ArrayId, std::vector<const BoxWrite*>> writes;
   for (const BoxWrite& write : transaction.writes) writes[ArrayId{write.array}].push_back(&write);
@@ -194,6 +223,7 @@ Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transa
     part.set_compared_at(compared->second.generation);
     Encode(compared->second.differing, part.mutable_differing());
   }
+  TellOfReads(transaction, arrays, client.view().recent_reads(), change.message);
   UPWELL_CO_TRY(CheckSize(change));
   CutParts(change);
   co_return change;

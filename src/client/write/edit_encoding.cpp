@@ -89,6 +89,7 @@ Status EncodeKind(const edit::Publish& edit, pb::Edit& out) {
   EncodeSteps(edit.array, edit.step, stop, *out.mutable_publish());
   out.mutable_publish()->set_if_written(edit.if_written);
   out.mutable_publish()->set_needs_write(edit.needs_write);
+  out.mutable_publish()->set_group(edit.group);
   return {};
 }
 
@@ -114,6 +115,8 @@ Status EncodeKind(const edit::Unpublish& edit, pb::Edit& out) {
   EncodeSteps(edit.array, edit.axis ? kMaxExtent : edit.step, 0, steps);
   steps.set_supersedes(!edit.keep_cells);
   steps.set_keeps_cells(edit.keep_cells);
+  steps.set_group(edit.group);
+  steps.set_follows(edit.follows);
   if (edit.axis) {
     steps.mutable_rerun()->set_axis(*edit.axis);
     steps.set_marked_from(edit.step);

@@ -9,6 +9,7 @@
 #include "grid/spec.h"
 #include "log/datasets/attempts.h"
 #include "log/datasets/datasets.h"
+#include "log/datasets/group_calls.h"
 #include "log/datasets/level4/ending.h"
 #include "log/datasets/level4/lateness.h"
 #include "log/datasets/level7/reruns.h"
@@ -82,6 +83,8 @@ class Editor {
         catalog_(result_.catalog) {}
 
   Status Apply(pb::Edit edit) {
+    const bool tends_late = state_.level >= Level::kRelease08;
+    if (tends_late && IsMoot(catalog_, rights_, edit)) return {};
     if (state_.level >= Level::kRelease04) UPWELL_TRY(ResolveReferences(catalog_, rights_, edit));
     if (edit.has_take_snapshot() && !edit.take_snapshot().lasting()) {
       adds_passing_snapshot_ = true;
@@ -94,7 +97,8 @@ class Editor {
       may_grow_ = true;
     }
     if (edit.has_release_snapshot()) UPWELL_TRY(CheckStillThere(edit.release_snapshot()));
-    UPWELL_TRY(CheckRights(rights_, catalog_, edit));
+    if (!tends_late || !edit.unpublish().follows())
+      UPWELL_TRY(CheckRights(rights_, catalog_, edit));
     if (state_.level >= Level::kRelease03) UPWELL_TRY(CheckPlaces(rights_, edit.attach()));
     // Every node would stand still for seconds, only to refuse it.
     if (edit.has_rename() && IsDeclared())
@@ -165,16 +169,7 @@ class Editor {
     return {};
   }
 
-  // A late variable that has been deleted must not fail the model's step.
-  bool IsMoot(const pb::Edit& edit) const {
-    const std::uint64_t array = edit.has_resize() ? edit.resize().array() : edit.publish().array();
-    return state_.level >= Level::kRelease08 &&
-           (edit.resize().if_there() || edit.publish().if_written()) &&
-           !catalog_.Find(ArrayId{array});
-  }
-
   Status Dispatch(const pb::Edit& edit) {
-    if (IsMoot(edit)) return {};
     switch (edit.kind_case()) {
       case pb::Edit::kCreateArray:
         return CreateArray(edit.create_array());

@@ -11,6 +11,7 @@
 #include "log/apply/level.h"
 #include "log/apply/membership.h"
 #include "log/datasets/append_rules.h"
+#include "log/datasets/group_calls.h"
 #include "log/datasets/relabelling.h"
 #include "log/datasets/step_rules.h"
 #include "log/datasets/write_marks.h"
@@ -170,7 +171,8 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
   UPWELL_TRY(CheckKindExists(record, state_.level));
   switch (record.kind_case()) {
     case pb::Record::kChange: {
-      Status status = Commit(record.change(), write);
+      const auto extended = ExtendGroupCalls(state_, record.change());
+      Status status = Commit(extended ? *extended : record.change(), write);
       if (status.code() == Code::kOutdated) return status;
       decided_[IdOf(record.change())] = state_.version;
       if (!status.ok()) {

@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "log/datasets/attempts.h"
 #include "log/datasets/cover.h"
+#include "log/datasets/footprints.h"
 #include "log/datasets/rerun_marks.h"
 #include "log/datasets/step_rules.h"
 #include "log/state/catalog_rules.h"
@@ -20,6 +21,8 @@ bool IsRestarting(const Series& series) {
   const RerunMarks& marks = series.array->steps.RerunAlong(series.axis);
   return marks.from || !marks.asked.value_or(marks.superseded).empty();
 }
+
+RangeSet HiddenSteps(const ArrayEntry& late) { return WithdrawnSteps(late) - late.steps.rewritten; }
 
 // The model's other variables that it goes by. Requires a run that is open.
 std::vector<AttemptSheet*> LeadersOf(const AttemptSheet& sheet, AttemptBook::Run& run) {
@@ -114,18 +117,22 @@ class Asker {
     } else if (!IsStaged(sheet.array->spec.name)) {
       sheet.turns.push_back({sheet.axis, {call.first, kMaxExtent}, version_});
     }
-    if (sheet.role == Role::kLabel) return;
+    if (sheet.role == Role::kLabel) {
+      if (sheet.is_late() && sheet.old && !IsStaged(sheet.array->spec.name))
+        sheet.vouched = steps - sheet.blank - HiddenSteps(*sheet.old);
+      return;
+    }
     if (given.has_asked()) return Copy(given, steps, sheet);
     restarted_.insert(call.run);
     if (sheet.role == Role::kFollower && sheet.is_ordered() && sheet.old) {
       // What has been hidden since an older client's restart must not come back with the run's
       // steps.
-      const RangeSet hidden =
-          WithdrawnSteps(*sheet.old) - sheet.old->steps.rewritten - sheet.vouched;
-      if (with_model_.contains(call.run))
-        sheet.Outdate(steps & hidden & call.run->roles.PublishedAround(sheet.id(), before_));
+      const RangeSet hidden = HiddenSteps(*sheet.old) - sheet.vouched;
+      const RangeSet awaited = sheet.asked() - call.run->roles.PublishedAround(sheet.id(), before_);
+      if (with_model_.contains(call.run)) sheet.Outdate((steps & hidden) - awaited);
     }
     if (call.edit.supersedes()) {
+      RestartFootprint(call.first, steps, call.edit.caller(), sheet);
       Restart(call.first, steps, sheet);
     } else if (!given.superseded().empty() || !given.mixed().empty()) {
       Copy(given, steps, sheet);

@@ -18,6 +18,8 @@ class AttemptBook {
 
   AttemptBook(const Catalog& before, const Catalog& after) : before_(before), after_(after) {}
 
+  const Catalog& after() const { return after_; }
+
   // Null if nobody has asked for it yet.
   AttemptSheet* Find(const Series& series);
   AttemptSheet& SheetOf(const Series& series);

@@ -1,5 +1,7 @@
 #include "log/datasets/attempt_conversion.h"
 
+#include <algorithm>
+
 #include "log/datasets/attempt_book.h"
 #include "log/datasets/step_rules.h"
 
@@ -27,9 +29,14 @@ RangeSet StepsLeftToWrite(const AttemptSheet& sheet) {
 void ConvertMarksOfLevel7(std::span<AttemptSheet* const> sheets, RunRoles& roles,
                           const Catalog& catalog) {
   StepsOfModel left(sheets, roles, StepsLeftToWrite);
-  StepsOfModel begun(sheets, roles, [](const AttemptSheet& leader) {
+  // A write in another order shows only in its neighbours' marks, which may be an earlier rerun's.
+  const bool has_other_order = std::ranges::any_of(sheets, [](const AttemptSheet* one) {
+    return one->role == RunRoles::Role::kLeader && !one->is_ordered();
+  });
+  StepsOfModel begun(sheets, roles, [&](const AttemptSheet& leader) {
     const RerunMarks& marks = leader.marks;
-    return marks.from ? StepsUnderWay(leader) | (marks.superseded & marks.mixed) : RangeSet();
+    const RangeSet left_behind = has_other_order ? marks.superseded & marks.mixed : RangeSet();
+    return marks.from ? StepsUnderWay(leader) | left_behind : RangeSet();
   });
   std::vector<std::pair<AttemptSheet*, RangeSet>> awaiting;
   for (AttemptSheet* sheet : sheets) {
@@ -41,7 +48,9 @@ void ConvertMarksOfLevel7(std::span<AttemptSheet* const> sheets, RunRoles& roles
     RangeSet own = sheet->marks.superseded | sheet->marks.mixed;
     if (sheet->role == RunRoles::Role::kFollower) own = own | StepsUnderWay(*sheet);
     sheet->asked() = own & open;
-    sheet->Outdate(sheet->marks.superseded - open);
+    // A second `unpublish` made level 7 forget that a rerun had outdated a late variable's step.
+    const bool is_hidden = sheet->role == RunRoles::Role::kFollower && sheet->is_ordered();
+    sheet->Outdate(sheet->marks.superseded - (is_hidden ? RangeSet() : open));
     sheet->is_of_level7 = false;
   }
 }

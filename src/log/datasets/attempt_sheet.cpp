@@ -1,6 +1,7 @@
 #include "log/datasets/attempt_sheet.h"
 
 #include "base/limits.h"
+#include "log/datasets/footprints.h"
 #include "log/datasets/rerun_marks.h"
 #include "log/datasets/step_rules.h"
 #include "log/datasets/ticket_rules.h"
@@ -21,7 +22,9 @@ RangeSet BlankStepsOf(const ArrayEntry& array, int axis) {
 // Every reader, of any release, shows fill where a late variable is withdrawn and not rewritten.
 void DeriveShownSteps(const LogState& state, const AttemptSheet& sheet, ArrayEntry& array) {
   StepMarks& steps = array.steps;
-  const RangeSet hidden = (sheet.marks.superseded | sheet.marks.mixed) - sheet.blank;
+  RangeSet hidden = sheet.marks.superseded | sheet.marks.mixed;
+  if (sheet.role == RunRoles::Role::kLabel) hidden = sheet.relabelled;
+  hidden = hidden - sheet.blank;
   const RangeSet standing = hidden - WithdrawnSteps(array);
   if (array.settled_steps) array.settled_steps = SettledSteps(array);
   array.published = array.published - hidden - sheet.relabelled;
@@ -33,7 +36,7 @@ void DeriveShownSteps(const LogState& state, const AttemptSheet& sheet, ArrayEnt
 
 void MarkBySheet(const AttemptSheet& sheet, CatalogDraft& draft, ArrayEntry& array) {
   const LogState& state = draft.state();
-  if (sheet.role == RunRoles::Role::kFollower) {
+  if (sheet.is_late()) {
     if (sheet.is_ordered()) {
       DeriveShownSteps(state, sheet, array);
     } else if (!(sheet.marks.mixed - array.steps.RerunAlong(sheet.axis).mixed).empty()) {
@@ -74,6 +77,8 @@ void AttemptSheet::Accept(const RangeSet& steps) { Unmark(steps, marks); }
 void AttemptSheet::Empty(const RangeSet& steps) {
   if (old) emptied = emptied | (is_ordered() ? steps : steps - blank);
   blank = blank | steps;
+  if (marks.footprint && steps.Covers(marks.footprint->step, marks.footprint->step + 1))
+    marks.footprint = {.step = marks.footprint->step, .caller = marks.footprint->caller};
   Accept(steps);
 }
 
@@ -90,11 +95,11 @@ std::optional<Renewal::Steps> AttemptSheet::Finish() const {
   kept.blank = is_ordered() ? RangeSet()
                : kept.from  ? blank
                             : blank & (*kept.asked | kept.superseded);
+  if (!kept.from && kept.footprint && !HasGaps(*kept.footprint, *this)) kept.footprint.reset();
   const RerunMarks& present = array->steps.RerunAlong(axis);
   const bool is_as_it_is = kept.empty() ? present.empty() : kept == present;
-  const bool derives =
-      role == RunRoles::Role::kFollower &&
-      (!vouched.empty() || !relabelled.empty() || !(array->steps.unlabelled & taken).empty());
+  const bool derives = is_late() && (!vouched.empty() || !relabelled.empty() ||
+                                     !(array->steps.unlabelled & taken).empty());
   if (is_as_it_is && !derives && emptied.empty() && turns.empty()) return std::nullopt;
   const bool is_label = role == RunRoles::Role::kLabel;
   return Renewal::Steps{emptied, writes_emptied && !is_label, is_label,

@@ -16,6 +16,11 @@ struct AttemptSheet : Series {
   AttemptSheet(Series now, std::shared_ptr<const ArrayEntry> before);
 
   ArrayId id() const { return array->id(); }
+  // Readers hide a late coordinate's withdrawn steps too, unless it vouches for them.
+  bool is_late() const {
+    return role == RunRoles::Role::kFollower ||
+           (role == RunRoles::Role::kLabel && array->steps.late && is_ordered());
+  }
   // Steps that the change adds have nothing to withdraw.
   RangeSet StepsFrom(std::int64_t first) const;
   RangeSet& asked() { return *marks.asked; }

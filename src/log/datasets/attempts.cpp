@@ -8,8 +8,11 @@
 #include "log/datasets/attempt_asking.h"
 #include "log/datasets/attempt_book.h"
 #include "log/datasets/cover.h"
+#include "log/datasets/footprints.h"
+#include "log/datasets/late_writes.h"
 #include "log/datasets/rerun_marks.h"
 #include "log/datasets/step_rules.h"
+#include "log/datasets/ticket_rules.h"
 #include "log/state/catalog_rules.h"
 #include "log/state/edit_rights.h"
 
@@ -51,8 +54,10 @@ class AttemptJudge {
             !sheet->freed.Touches(steps)) {
           continue;
         }
-        book_.OpenRunOf(*sheet);
-        if (part.clears() || sheet->role != Role::kLeader) continue;
+        AttemptBook::Run& run = book_.OpenRunOf(*sheet);
+        if (part.clears()) continue;
+        if (sheet->role == Role::kFollower) BeginLateWrite(steps, run, *sheet);
+        if (sheet->role != Role::kLeader) continue;
         auto& own = begun.try_emplace({array->id(), axis}, sheet, RangeSet()).first->second;
         if (!AddAmong(steps, StepsToBegin(*sheet), own.second)) return TooScattered(*array);
       }
@@ -61,7 +66,7 @@ class AttemptJudge {
     for (const auto& [part, sheet] : writes) UPWELL_TRY(Count(*part, *sheet));
     for (const auto& [place, sheet] : taken_from_)
       EmptyIfCheap(*sheet, sheet->taken & sheet->marks.superseded & sheet->marks.mixed);
-    return {};
+    return FollowReads(before_, write, book_);
   }
 
   // An append names no late variable that it does not write, so that none can fail it.
@@ -89,7 +94,7 @@ class AttemptJudge {
       if (run.roles.RoleOf(array->id()) == Role::kFollower) continue;
       for (AttemptSheet* other : run.sheets) {
         if (take.relabels()) NoteRelabelling(steps, *other);
-        if (other->role == Role::kFollower && !named.contains(other->id()) &&
+        if (other->is_late() && !named.contains(other->id()) &&
             (take.relabels() || run.roles.IsBesideOrAbove(other->id(), array->id()))) {
           TakeFromFollower(take, *other);
         }
@@ -205,6 +210,7 @@ class AttemptJudge {
 
   static Status Count(const CommittedWrite::Part& part, AttemptSheet& sheet) {
     const Range& steps = part.box[sheet.axis];
+    SpareRerun(part, sheet);
     RangeSet renewed;
     if (!AddAmong(steps, sheet.marks.superseded | sheet.freed, renewed))
       return TooScattered(*sheet.array);
@@ -217,6 +223,7 @@ class AttemptJudge {
     }
     sheet.Empty(renewed);
     TallyWrite(part.array->shape, part.box, sheet.axis, sheet.marks);
+    NoteTile(part, sheet);
     if (!part.clears()) {
       sheet.writes_emptied |= sheet.emptied.Touches(steps);
       sheet.written.Add(steps.start, steps.stop);
@@ -237,8 +244,9 @@ class AttemptJudge {
     const RangeSet steps = RangeSet(take.start(), take.stop()) & sheet.StepsFrom(0);
     RerunMarks& marks = sheet.marks;
     sheet.taken = sheet.taken | steps;
+    if (take.relabels()) sheet.relabelled = sheet.relabelled | steps;
+    if (sheet.role == Role::kLabel) return;
     if (take.relabels()) {
-      sheet.relabelled = sheet.relabelled | steps;
       const RangeSet old = steps - sheet.blank - sheet.emptied;
       sheet.Outdate(old);
       marks.superseded = marks.superseded | old;
@@ -317,11 +325,13 @@ class AttemptJudge {
   // Members with times of their own have runs of their own. What one `unpublish` has withdrawn from
   // them, no `publish` brings back as the rerun's in one and as the old run's in another.
   Status CheckRunsAgree(const std::vector<std::pair<Series, RangeSet>>& published) {
-    std::map<Version, std::set<RunRoles::Key>> redone;
-    std::vector<std::pair<const AttemptSheet*, std::int64_t>> undone;
+    // The runs whose cells are newer than that, and the steps whose cells are that old.
+    using Age = std::pair<Version, bool>;  // Before that `unpublish`, or even before its restart.
+    std::map<Age, std::set<RunRoles::Key>> newer;
+    std::vector<std::tuple<const AttemptSheet*, std::int64_t, bool>> undone;
     const auto brings_back = [this](const std::pair<Series, RangeSet>& own) {
       const AttemptSheet* sheet = MarkedSheet(own.first);
-      return sheet != nullptr && !(sheet->marks.superseded & own.second).empty();
+      return sheet != nullptr && !((sheet->marks.superseded | sheet->asked()) & own.second).empty();
     };
     if (std::ranges::none_of(published, brings_back)) return {};
     for (const auto& [series, steps] : published) {
@@ -336,12 +346,17 @@ class AttemptJudge {
         if (turn.axis == series.axis) anew.Add(turn.steps.start, turn.steps.stop);
       }
       anew = (anew & own) - left - (WithdrawnSteps(old) - old.steps.rewritten - sheet->written);
-      if (!left.empty()) undone.emplace_back(sheet, left.runs().begin()->first);
-      if (!anew.empty())
-        redone[old.steps.LastWithdrawal(anew.stop())].insert(RunRoles::KeyOf(after_, series));
+      const RangeSet between = (own & sheet->asked()) - left;
+      if (!left.empty()) undone.emplace_back(sheet, left.runs().begin()->first, true);
+      if (!between.empty()) undone.emplace_back(sheet, between.runs().begin()->first, false);
+      for (const auto& [later, is_first] : {std::pair(anew, false), {anew | between, true}}) {
+        if (later.empty()) continue;
+        newer[{old.steps.LastWithdrawal(later.stop()), is_first}].insert(
+            RunRoles::KeyOf(after_, series));
+      }
     }
-    for (const auto& [sheet, step] : undone) {
-      const std::set<RunRoles::Key>& runs = redone[sheet->old->steps.LastWithdrawal(step + 1)];
+    for (const auto& [sheet, step, is_first] : undone) {
+      const auto& runs = newer[{sheet->old->steps.LastWithdrawal(step + 1), is_first}];
       if (runs.size() > runs.count(RunRoles::KeyOf(after_, *sheet))) return Outdated(*sheet, step);
     }
     return {};
@@ -392,6 +407,7 @@ Result<Renewal::Plan> PlanAttempts(const LogState& state, const Catalog& after,
     return book.Finish();
   }
   UPWELL_TRY(CheckStepsGetTimes(after, change, write));
+  UPWELL_TRY(CheckTicketsSpareCells(state, change, write));
   UPWELL_LET(rights, Rights::OfAuthor(state.users, change));
   AttemptJudge judge(state, after, change, rights);
   judge.AddRestarts();

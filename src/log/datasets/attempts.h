@@ -4,10 +4,10 @@
 // 1. `unpublish` asks for a new attempt at its steps, unless it keeps their cells.
 // 2. The model's first write to such a step begins that attempt, which outdates the cells that its
 //    variables have there.
-// 3. A variable's write empties a step whose cells are all from before the restart. Any other
-//    outdated step is current again once writes have covered it.
+// 3. A variable's write empties a step whose cells are all from before the restart, as footprints.h
+//    tells. Any other outdated step is current again once writes have covered it.
 // 4. No step is published while one of the model's variables is outdated there.
-// 5. A late variable holds nothing up, and shows fill where it is outdated.
+// 5. A late variable holds nothing up, and shows fill where it is outdated. See late_writes.h.
 #pragma once
 
 #include "log/datasets/renewal.h"

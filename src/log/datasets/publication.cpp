@@ -89,16 +89,21 @@ Publication::Publication(const GroupTree& tree, const DatasetSpec& dataset,
         array.is_ordered && array.role != Role::kLabel && !labels.contains(spec.name);
   }
 
-  std::map<std::string, bool> leading;       // By covered group.
-  std::set<std::string> involved = {group};  // The groups that cover one of its variables.
+  std::map<std::string, bool> leading, across;  // By covered group.
+  std::set<std::string> involved = {group};     // The groups that cover one of its variables.
   for (const auto& [parent, own] : by_group) {
     const std::set<std::string> coverers = cover.CoverersOf(parent, dim);
     const bool has_variable = std::ranges::any_of(own, &Array::is_variable);
     if (has_variable) attendance.covering.insert(coverers.begin(), coverers.end());
     if (!group.empty() && !coverers.contains(group)) continue;
-    leading[parent] = std::ranges::any_of(own, [](const Array& array) {
-      return array.is_ordered && array.role != Role::kLabel && !array.is_late;
-    });
+    const auto leads = [](const Array& array) {
+      return array.role != Role::kLabel && !array.is_late;
+    };
+    leading[parent] =
+        std::ranges::any_of(own, [&](const Array& one) { return one.is_ordered && leads(one); });
+    const Attributes* attributes = tree.AttributesOf(parent);
+    across[parent] = attributes != nullptr && attributes->contains(LeadsAcrossKey(dim)) &&
+                     std::ranges::any_of(own, leads);
     if (!has_variable) continue;
     involved.insert(coverers.begin(), coverers.end());
     for (std::string above = parent; !above.empty(); above = ParentOf(above))
@@ -113,6 +118,7 @@ Publication::Publication(const GroupTree& tree, const DatasetSpec& dataset,
   }
 
   const std::set<std::string> led = cover.LedGroups(leading, dim);
+  const std::set<std::string> led_across = cover.LedGroups(across, dim);
   const std::vector<std::string> members = cover.MembersOf(group);
   for (const std::string& parent : leading | std::views::keys) {
     const std::string run = tree.RunOf(parent, dim);
@@ -120,7 +126,8 @@ Publication::Publication(const GroupTree& tree, const DatasetSpec& dataset,
     for (Array& array : by_group.at(parent)) {
       array.run = run;
       array.is_in_member = is_in_member;
-      array.follows = array.is_late && led.contains(parent);
+      array.follows = array.is_late && (led.contains(parent) || led_across.contains(parent));
+      if (array.follows && !led.contains(parent)) array.is_ordered = false;  // The labels decide.
       if (array.follows && array.role != Role::kLabel) array.role = Role::kFollower;
       Add(std::move(array));
     }

@@ -67,6 +67,7 @@ void NotePublished(const RangeSet& steps, RerunMarks& marks) {
 }
 
 bool Meets(const RerunMarks& marks, const Range& steps) {
+  if (marks.footprint && marks.footprint->IsIn(steps)) return true;
   return marks.superseded.Touches(steps) || marks.mixed.Touches(steps) ||
          marks.blank.Touches(steps) || (marks.asked && marks.asked->Touches(steps));
 }

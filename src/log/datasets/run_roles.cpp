@@ -4,6 +4,7 @@
 
 #include "log/datasets/cover.h"
 #include "log/datasets/step_rules.h"
+#include "log/records/declarations.h"
 #include "log/state/catalog_rules.h"
 
 namespace upwell {
@@ -43,7 +44,8 @@ const RunRoles::Facts& RunRoles::FactsOf(ArrayId array) {
 
 void RunRoles::FindFacts() {
   if (groups_.empty()) {
-    facts_[series_.front().array->id()].paces = &(paces_[""] = {key_.first});
+    facts_[series_.front().array->id()] = {.paces = &(paces_[""] = {key_.first}),
+                                           .may_decide = series_.front().is_ordered()};
     return;
   }
   const CatalogTree tree(catalog_);
@@ -57,19 +59,25 @@ void RunRoles::FindFacts() {
     paces_[group] = cover.PacesOf(group, key_.second);
     leading[group] = false;
   }
+  std::map<std::string, bool> across = leading;
   for (const Series& one : series_) {
     const std::string& name = one.array->spec.name;
-    leading[ParentOf(name)] |=
-        one.is_ordered() && !one.array->steps.late && !step_labels.contains(name);
+    if (one.array->steps.late || step_labels.contains(name)) continue;
+    const std::string group = ParentOf(name);
+    leading[group] |= one.is_ordered();
+    across[group] |= catalog_.groups.at(group)->contains(LeadsAcrossKey(key_.second));
   }
   const std::set<std::string> led = cover.LedGroups(leading, key_.second);
+  const std::set<std::string> led_across = cover.LedGroups(across, key_.second);
   for (const Series& one : series_) {
     const std::string& name = one.array->spec.name;
-    const bool follows = one.array->steps.late && led.contains(ParentOf(name));
+    const std::string group = ParentOf(name);
+    const bool follows =
+        one.array->steps.late && (led.contains(group) || led_across.contains(group));
     const Role own = follows ? Role::kFollower : Role::kLeader;
     const Role rank = step_labels.contains(name) ? Role::kLabel : own;
-    facts_[one.array->id()] = {labels.contains(name) ? Role::kLabel : rank, rank,
-                               &paces_.at(ParentOf(name))};
+    facts_[one.array->id()] = {labels.contains(name) ? Role::kLabel : rank, rank, &paces_.at(group),
+                               one.is_ordered() && (!follows || led.contains(group))};
   }
 }
 
@@ -91,7 +99,7 @@ std::optional<RangeSet> RunRoles::PublishedIn(const std::string& pace, const Cat
   std::map<Role, RangeSet> by_rank;
   for (const Series& one : series_) {
     const Facts& facts = facts_.at(one.array->id());
-    if (!one.is_ordered() || std::ranges::count(*facts.paces, pace) == 0) continue;
+    if (!facts.may_decide || std::ranges::count(*facts.paces, pace) == 0) continue;
     if (const auto array = catalog.Find(one.array->id()))
       by_rank.try_emplace(facts.rank, array->published).first->second.Intersect(array->published);
   }

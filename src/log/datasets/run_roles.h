@@ -50,6 +50,7 @@ class RunRoles {
     Role role = Role::kLeader;
     Role rank = Role::kLeader;  // Those of the first that there is decide what is published.
     const std::vector<std::string>* paces = nullptr;  // As `Cover::PacesOf` gives them.
+    bool may_decide = true;
   };
 
   const Facts& FactsOf(ArrayId array);

@@ -7,6 +7,7 @@
 #include "grid/step_signs.h"
 #include "log/datasets/cover.h"
 #include "log/datasets/level4/own_steps.h"
+#include "log/datasets/run_roles.h"
 #include "log/datasets/step_rules.h"
 #include "log/records/declarations.h"
 #include "log/state/catalog_rules.h"
@@ -19,7 +20,7 @@ using GroupAndDim = std::pair<std::string, std::string>;
 
 class Lateness {
  public:
-  explicit Lateness(const CatalogDraft& draft) : draft_(draft) {}
+  explicit Lateness(CatalogDraft& draft) : draft_(draft) {}
 
   bool Of(const ArrayEntry& newcomer) {
     if (!IsVariableOfGroup(newcomer)) return false;
@@ -62,15 +63,44 @@ class Lateness {
     const auto [begun, is_new] = begun_.try_emplace({pace, dim});
     if (!is_new) return begun->second;
     const Catalog& before = draft_.before();
-    return begun->second = std::ranges::any_of(
-               CatalogTree(before).GroupsOfRun(holder, dim), [&](const std::string& group) {
-                 const std::optional<std::int64_t> length = before.LengthIn(group, dim);
-                 return length && IsWithin(group, pace) && before.IsRunning(group, dim, *length) &&
-                        !OnlyLabelsRun(before, group, dim);
-               });
+    const auto is_running = [&](const std::string& group) {
+      const std::optional<std::int64_t> length = before.LengthIn(group, dim);
+      return length && before.IsRunning(group, dim, *length);
+    };
+    begun->second = std::ranges::any_of(
+        CatalogTree(before).GroupsOfRun(holder, dim), [&](const std::string& group) {
+          return IsWithin(group, pace) && is_running(group) && !OnlyLabelsRun(before, group, dim);
+        });
+    if (!begun->second && draft_.state().level >= Level::kRelease08)
+      begun->second = MarkLeadersAcross(holder, pace, dim);
+    return begun->second;
   }
 
-  const CatalogDraft& draft_;
+  // If the steps order none of the variables, the coordinate publishes for those that have cells.
+  bool MarkLeadersAcross(const std::string& holder, const std::string& pace,
+                         const std::string& dim) {
+    const ArrayId* coordinate = draft_.before().names.Get(holder + "/" + dim);
+    const auto times = coordinate != nullptr ? draft_.before().Find(*coordinate) : nullptr;
+    if (!times || (times->published.empty() && !times->withdrawn_from)) return false;
+    RunRoles run(draft_.before(), {holder, dim});
+    std::set<std::string> groups;
+    for (const Series& one : run.series()) {
+      const ArrayEntry& array = *one.array;
+      if (array.steps.late || !IsWithin(array.spec.name, pace) ||
+          run.RoleOf(array.id()) == RunRoles::Role::kLabel) {
+        continue;
+      }
+      if (one.is_ordered()) return false;
+      const std::int64_t rows = array.spec.shape[array.layout->order_dim];
+      const std::string group = ParentOf(array.spec.name);
+      if (rows > 0 && !array.steps.unwritten.Covers(0, rows) && draft_.KeepsGroup(group))
+        groups.insert(group);
+    }
+    for (const std::string& group : groups) draft_.SetInGroup(group, LeadsAcrossKey(dim), "true");
+    return !groups.empty();
+  }
+
+  CatalogDraft& draft_;
   const CatalogTree now_{draft_.now()};
   Cover cover_{now_};
   std::map<GroupAndDim, bool> begun_;

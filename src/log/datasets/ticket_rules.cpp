@@ -3,8 +3,12 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "grid/cuts.h"
+#include "log/datasets/cover.h"
 #include "log/datasets/run_roles.h"
 #include "log/records/ticket_basis.h"
+#include "log/state/encoding.h"
+#include "log/state/written_regions.h"
 
 namespace upwell {
 namespace {
@@ -20,6 +24,15 @@ RangeSet PublishedAlong(const Catalog& catalog, const Series& series) {
 Range Overlap(const Range& one, const Range& other) {
   const std::int64_t start = std::max(one.start, other.start);
   return {start, std::max(start, std::min(one.stop, other.stop))};
+}
+
+Status Overtaken(const ArrayEntry& array, bool has_turned) {
+  return Error(Code::kInvalidArgument,
+               "'{}' has {} since a part that writes it was made, so nothing was committed; make "
+               "the parts again",
+               array.spec.name,
+               has_turned ? "restarted, or its step has got another time,"
+                          : "been given that step by another commit");
 }
 
 }  // namespace
@@ -69,12 +82,31 @@ Status CheckTicketBasis(const Catalog& catalog, const std::shared_ptr<const Arra
     if (!has_turned &&
         (added.count() == 0 || !PublishedAlong(catalog, {array, axis}).Touches(added)))
       continue;
-    return Error(Code::kInvalidArgument,
-                 "'{}' has {} since a part that writes it was made, so nothing was committed; make "
-                 "the parts again",
-                 array->spec.name,
-                 has_turned ? "restarted, or its step has got another time,"
-                            : "been given that step by another commit");
+    return Overtaken(*array, has_turned);
+  }
+  return {};
+}
+
+Status CheckTicketsSpareCells(const LogState& state, const pb::Change& change,
+                              const CommittedWrite& write) {
+  std::map<ArrayId, std::int64_t> first_added;
+  for (const pb::Edit& edit : change.edits()) {
+    const pb::TicketBasis& basis = edit.expect_shape().basis();
+    const auto array = state.catalog->Find(ArrayId{edit.expect_shape().array()});
+    if (!array || basis.shape_size() != array->layout->rank || HoldsItsDim(array->spec)) continue;
+    const std::int64_t length = basis.shape(array->layout->order_dim);
+    std::int64_t& first = first_added.try_emplace(array->id(), length).first->second;
+    first = std::max<std::int64_t>(std::min(first, length), 0);
+  }
+  for (const CommittedWrite::Part& part : write.parts) {
+    const auto first = first_added.find(part.array->id());
+    if (first == first_added.end() || part.clears() || part.id == IdOf(change)) continue;
+    const ArrayEntry& array = *state.catalog->Find(first->first);
+    const int order = array.layout->order_dim;
+    Box added = part.box;
+    added[order] = Clip(added[order], first->second, array.spec.shape[order]);
+    if (added.cell_count() > 0 && WouldOverwrite(state.history, array, added))
+      return Overtaken(array, /*has_turned=*/false);
   }
   return {};
 }

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "log/records/attempts.pb.h"
-#include "log/state/catalog.h"
+#include "log/state/commit_rules.h"
 
 namespace upwell {
 
@@ -18,6 +18,11 @@ void DescribeTicket(const ArrayEntry& array, std::span<const Box> boxes, pb::Tic
 // Refuses it if its steps have since been withdrawn or relabelled, or added and published.
 Status CheckTicketBasis(const Catalog& catalog, const std::shared_ptr<const ArrayEntry>& array,
                         const pb::TicketBasis& basis);
+
+// Refuses a ticket that adds a step, if another commit has added it since and written where the
+// ticket does. A job's own tickets in several commits have tiles that lie apart.
+Status CheckTicketsSpareCells(const LogState& state, const pb::Change& change,
+                              const CommittedWrite& write);
 
 // Whether steps of the box that do not lie along the array's order have been withdrawn after
 // `since`, and written or published again.

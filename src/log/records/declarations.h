@@ -33,6 +33,9 @@ inline const std::string kMadeStepsKey = "upwell:made_steps";
 // Marks a group that holds the dimension although it has no coordinate for it.
 inline std::string OwnStepsKey(const std::string& dim) { return "upwell:own_steps:" + dim; }
 
+// From level 8 on, marks a group whose variables lead late ones though the dimension orders none.
+inline std::string LeadsAcrossKey(const std::string& dim) { return "upwell:leads_across:" + dim; }
+
 // The values of `kSharedWindowKey`, `kMembersKey` and `kCycleMembersKey`.
 std::string SharedWindow(std::int64_t steps, const std::string& dim);
 std::string MembersText(const std::vector<std::string>& patterns);

@@ -36,6 +36,17 @@ struct Geometry {
   Box InsideOf(const ChunkKey& chunk) const;
 };
 
+// What a rerun has written of its first step, from level 8 on. See log/datasets/footprints.h.
+struct RerunFootprint {
+  std::int64_t step = 0;
+  std::uint64_t caller = 0;  // Of the `unpublish` that began it.
+  std::vector<Box> tiles = {};
+  RangeSet rerun = {};  // The steps that it had written when that one was withdrawn again.
+
+  bool IsIn(const Range& steps) const { return RangeSet(step, step + 1).Touches(steps); }
+  bool operator==(const RerunFootprint&) const = default;
+};
+
 // Which attempt an array's steps along one axis are from, from level 7 on. Attempts are only ever
 // compared with the newest, so they need no numbers. See log/datasets/attempts.h.
 struct RerunMarks {
@@ -48,10 +59,11 @@ struct RerunMarks {
   // A new attempt has been asked for there, and has yet to begin. Marks of level 7 do not say.
   std::optional<RangeSet> asked = {};
   RangeSet blank = {};  // Known to hold no cells. Only along another axis than the array's order.
+  std::optional<RerunFootprint> footprint = {};
 
   bool empty() const {
     return superseded.empty() && mixed.empty() && tallies.empty() && !from && blank.empty() &&
-           (!asked || asked->empty());
+           !footprint && (!asked || asked->empty());
   }
   bool operator==(const RerunMarks&) const = default;
 };

@@ -77,6 +77,7 @@ Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const C
   admits_dropped_ = state.level >= Level::kRelease07;
   write_.parts.clear();
   write_.shards.clear();
+  write_.reads.clear();
   watched_.clear();
   compared_.clear();
   rounded_ = {};
@@ -158,6 +159,7 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
       if (differing.ok() && (differing->rank() == 0 || array->Admits(*differing).ok()))
         compared_.emplace(write_.parts.size(), *differing);
     }
+    for (const pb::CellsRead& read : part.reads()) write_.reads.emplace_back(array->id(), read);
     write_.parts.push_back({GeometryOf(*array), box, IdOf(staged), number++});
   }
   SortDistinct(staged_shards_);

@@ -30,6 +30,8 @@ struct CommittedWrite {
   Version version{};
   absl::InlinedVector<Part, 1> parts;
   std::vector<ShardId> shards;  // Sorted.
+  std::vector<std::pair<ArrayId, pb::CellsRead>> reads =
+      {};  // By the late variable that it writes.
 };
 
 Status TooManyChunks(std::int64_t limit);

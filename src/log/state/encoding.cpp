@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/crypto.h"
+#include "base/limits.h"
 #include "base/status.h"
 #include "grid/spec.h"
 
@@ -75,9 +76,27 @@ void EncodeRerun(int axis, const RerunMarks& marks, pb::RerunMarks& out) {
   if (marks.from) out.set_from(*marks.from);
   if (marks.asked) EncodeRuns(*marks.asked, out.mutable_asked()->mutable_bounds());
   EncodeRuns(marks.blank, out.mutable_blank());
+  if (!marks.footprint) return;
+  pb::RerunFootprint& footprint = *out.mutable_footprint();
+  footprint.set_step(marks.footprint->step);
+  footprint.set_caller(marks.footprint->caller);
+  EncodeRuns(marks.footprint->rerun, footprint.mutable_rerun());
+  for (const Box& tile : marks.footprint->tiles) Encode(tile, footprint.mutable_tiles());
 }
 
-RerunMarks DecodeRerun(const pb::RerunMarks& encoded) {
+RerunFootprint DecodeFootprint(const pb::RerunFootprint& encoded, int rank) {
+  RerunFootprint footprint{.step = std::clamp<std::int64_t>(encoded.step(), 0, kMaxExtent),
+                           .caller = encoded.caller(),
+                           .rerun = DecodeRuns(encoded.rerun())};
+  const Numbers& tiles = encoded.tiles();
+  for (int at = 0; at + 3 * rank <= tiles.size();) {
+    Box& tile = footprint.tiles.emplace_back();
+    for (; tile.rank() < rank; at += 3) tile.push_back({tiles[at], tiles[at + 1], tiles[at + 2]});
+  }
+  return footprint;
+}
+
+RerunMarks DecodeRerun(const pb::RerunMarks& encoded, int rank) {
   RerunMarks marks;
   marks.superseded = DecodeRuns(encoded.superseded());
   marks.mixed = DecodeRuns(encoded.mixed());
@@ -86,6 +105,7 @@ RerunMarks DecodeRerun(const pb::RerunMarks& encoded) {
   if (encoded.has_from()) marks.from = encoded.from();
   if (encoded.has_asked()) marks.asked = DecodeRuns(encoded.asked().bounds());
   marks.blank = DecodeRuns(encoded.blank());
+  if (encoded.has_footprint()) marks.footprint = DecodeFootprint(encoded.footprint(), rank);
   return marks;
 }
 
@@ -237,7 +257,7 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
   for (const pb::RerunMarks& marks : entry.reruns()) {
     if (marks.axis() < 0 || marks.axis() >= layout->rank)
       return Error(Code::kInvalidArgument, "array '{}' has malformed marks", spec.name);
-    reruns[marks.axis()] = DecodeRerun(marks);
+    reruns[marks.axis()] = DecodeRerun(marks, layout->rank);
   }
   std::vector<Turn> turns;
   for (const pb::Turn& turn : entry.turns()) {

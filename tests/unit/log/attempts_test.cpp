@@ -1,5 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <array>
+#include <map>
+#include <random>
+
 #include "log/datasets/step_rules.h"
 #include "test_log.h"
 
@@ -98,11 +102,96 @@ TEST_P(RestartBeforeTheUpgrade, BringsBackNoLateStepThatItHadReplaced) {
   EXPECT_TRUE(Publish(1).ok());
   Upgrade();
   for (const std::int64_t step : {2, 3}) EXPECT_TRUE(Publish(step).ok());
-  EXPECT_EQ(Hidden(), RangeSet(1, 3));
+  EXPECT_EQ(Hidden(), RangeSet(1, GetParam() == Level::kRelease07 ? 4 : 3));
 }
 
 INSTANTIATE_TEST_SUITE_P(Levels, RestartBeforeTheUpgrade,
                          testing::Values(Level::kRelease06, Level::kRelease07, Level::kRelease08));
+
+// Random moves, amid which the level rises. A cell holds the number of the attempt that wrote it,
+// and a late one that of the model's cells from which it was derived.
+class UpgradeStory : InterruptedRun {
+ public:
+  explicit UpgradeStory(int seed) : InterruptedRun(Level::kRelease07), random_(seed) {}
+
+  void Play() {
+    const int rise = Draw(12);
+    for (int move = 0; move < 24 && !testing::Test::HasFailure(); ++move) {
+      if (move == rise) Rise();
+      const int step = 1 + Draw(3);
+      const int kind = Draw(8);
+      story_ += fmt::format("{}{}@{} ", move == rise ? "rise " : "", kind, step);
+      if (kind < 2) Restart(step);
+      if (kind == 2 || kind == 3 || kind == 4) Rewrite(std::array{u, v, late}.at(kind - 2), step);
+      for (const ArrayId array : {u, v}) {
+        if (kind == 5) Rewrite(array, step);
+      }
+      if (kind > 5) Judge(step, move >= rise);
+    }
+  }
+
+ private:
+  struct Step {
+    int asked = 0;
+    int begun = 0;
+    std::map<ArrayId, int> cells;
+    bool is_late_new = false;  // Written since the attempt began.
+  };
+
+  int Draw(int count) { return static_cast<int>(random_() % count); }
+
+  // What level 7 has hidden stays so.
+  void Rise() {
+    for (int at = 0; at < 4; ++at) steps_.at(at).is_late_new &= !Hidden().Covers(at, at + 1);
+    log.level = Level::kRelease08;
+  }
+
+  void Restart(int first) {
+    Unpublish(first, {u, v, late});
+    ++restarts_;
+    for (int step = first; step < 4; ++step) {
+      steps_.at(step).asked = restarts_;
+      steps_.at(step).is_late_new = false;
+    }
+  }
+
+  void Rewrite(ArrayId array, int at) {
+    Step& step = steps_.at(at);
+    Write(array, {at, at + 1});
+    if (array != late) step.begun = step.asked;
+    step.cells[array] = step.begun;
+    if (array == late) step.is_late_new = step.begun == step.asked;
+  }
+
+  void Judge(int at, bool is_judged) {
+    Step& step = steps_.at(at);
+    const bool was_published = log.state().catalog->Find(u)->published.Covers(at, at + 1);
+    const bool is_one_attempt = step.cells[u] == step.cells[v];
+    const bool is_rerun = is_one_attempt && step.cells[u] == step.asked;
+    if (!Publish(at).ok()) {
+      EXPECT_FALSE(is_judged && is_rerun) << "refused: " << story_;
+      return;
+    }
+    step.asked = step.begun;
+    if (!is_judged || was_published) return;
+    EXPECT_TRUE(is_one_attempt) << "mixed: " << story_;
+    const bool is_hidden = Hidden().Covers(at, at + 1);
+    EXPECT_TRUE(is_hidden || step.cells[late] == step.begun) << "old late cells: " << story_;
+    EXPECT_FALSE(is_hidden && step.is_late_new) << "hidden: " << story_;
+  }
+
+  std::mt19937 random_;
+  std::array<Step, 4> steps_;
+  int restarts_ = 0;
+  std::string story_;
+};
+
+TEST(Attempts, RandomRestartsKeepTheRulesAcrossTheRiseFromLevel7) {
+  for (int seed = 0; seed < 1000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    UpgradeStory(seed).Play();
+  }
+}
 
 TEST(Attempts, ForcingThatWasKeptAtLevel7StaysKept) {
   InterruptedRun run(Level::kRelease07);
